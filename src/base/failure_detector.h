@@ -1,5 +1,5 @@
 // Decides when the silence of one remote process is a failure. It does no I/O and reads no clock.
-// See journal/adaptive-failure-detection.md.
+// See journal/decisions/adaptive-failure-detection.md.
 #pragma once
 
 #include <optional>

@@ -17,7 +17,9 @@ inline constexpr FeatureLevel kInitialFeatureLevel = 1;
 inline constexpr FeatureLevel kRangeOptionsFeatureLevel = 2;
 // The formats and messages of release 0.4.0, which docs/upgrades.md lists.
 inline constexpr FeatureLevel kFencingFeatureLevel = 3;
-inline constexpr FeatureLevel kLatestFeatureLevel = kFencingFeatureLevel;
+// The formats and messages of release 0.5.0, likewise.
+inline constexpr FeatureLevel kRelease05FeatureLevel = 4;
+inline constexpr FeatureLevel kLatestFeatureLevel = kRelease05FeatureLevel;
 
 // The levels at which a program can work.
 struct FeatureLevelRange {

@@ -1,4 +1,4 @@
-// Configures jemalloc, and returns its free memory. See journal/allocator.md.
+// Configures jemalloc, and returns its free memory. See journal/decisions/allocator.md.
 #pragma once
 
 #include "runtime/runtime.h"
@@ -7,7 +7,7 @@ namespace nyala::daemon {
 
 // jemalloc returns a free range of 8 MiB to the kernel at once, so large log batches would fault
 // their pages in each time. This raises that size to a sixteenth of `memory_limit_bytes`. Called on
-// the main thread. See journal/full-load-failover.md.
+// the main thread. See journal/decisions/full-load-failover.md.
 void SizeAllocator(uint64_t memory_limit_bytes);
 
 // Blocks. jemalloc's own decay takes 2 s, and advances only while the process allocates.

@@ -25,14 +25,15 @@
 namespace nyala::daemon {
 namespace {
 
-// An overloaded server exceeds a limit of 32 MiB (journal/memory-limit.md).
+// An overloaded server exceeds a limit of 32 MiB (journal/decisions/memory-limit.md).
 constexpr uint64_t kMinMemoryLimitBytes = 64 * kMiB;
 // A tablet server is not live after this many of its heartbeat intervals.
 constexpr int kHeartbeatsPerSuspicion = 4;
 constexpr Duration kMinLivenessDuration = 5ms;
 
 constexpr int kMaxOffloadThreadCount = 7;
-// No budget covers a worker's buffers and its allocator cache. See journal/memory-limit.md.
+// No budget covers a worker's buffers and its allocator cache. See
+// journal/decisions/memory-limit.md.
 constexpr uint64_t kMinMemoryBytesPerCore = 40 * kMiB;
 
 struct Flags {
@@ -277,7 +278,7 @@ absl::StatusOr<master::MasterOptions> BuildMasterOptions(const Flags& flags) {
 }
 
 // The log and the flushes keep a second core busy, so offloading starts at three cores. See
-// journal/one-event-loop.md.
+// journal/decisions/one-event-loop.md.
 int GetOffloadThreadCount(const Flags& flags, int core_count) {
   return flags.offload_thread_count.value_or(
       core_count < 3 ? 0 : std::min(core_count - 1, kMaxOffloadThreadCount));

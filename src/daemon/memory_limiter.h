@@ -1,4 +1,5 @@
-// Keeps the resident memory of a tablet server below its limit. See journal/memory-limit.md.
+// Keeps the resident memory of a tablet server below its limit. See
+// journal/decisions/memory-limit.md.
 #pragma once
 
 #include <cstdint>

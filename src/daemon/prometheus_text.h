@@ -1,5 +1,6 @@
-// Metrics in Prometheus's text format, version 0.0.4. journal/metrics.md says why no library writes
-// it. metric_descriptions.tsv has each family's help text, and the roles that export it.
+// Metrics in Prometheus's text format, version 0.0.4. journal/decisions/metrics.md says why no
+// library writes it. metric_descriptions.tsv has each family's help text, and the roles that export
+// it.
 #pragma once
 
 #include <cstdint>

@@ -34,11 +34,11 @@ struct MasterOptions {
   Duration rpc_timeout = 5s;
 
   // Placement prefers servers that already share tablets once a server has this many peers.
-  // 0 places replicas without that bound; see journal/placement.md.
+  // 0 places replicas without that bound; see journal/decisions/placement.md.
   uint32_t max_peer_count = 16;
 
   // The number of repairs in progress at first. It then follows their success, since too many can
-  // saturate the network; see journal/master-change-cost.md.
+  // saturate the network; see journal/decisions/master-change-cost.md.
   uint32_t initial_repair_window = 4096;
 
   // A server is given leaderships once it has been healthy for this long. See LeadershipBackoff.

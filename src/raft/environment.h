@@ -34,7 +34,8 @@ struct GroupOptions {
   Duration learner_timeout = 20s;
   // A leader whose log is known to be committed is ready at once, which saves two round trips and
   // syncs of a failover. It is for state machines that log every outcome, since an earlier leader's
-  // command can still commit until this one's first entry has. See journal/failover-steps.md.
+  // command can still commit until this one's first entry has. See
+  // journal/decisions/failover-steps.md.
   bool is_ready_before_first_commit = false;
 };
 

@@ -1,5 +1,5 @@
 // Commands are compressed once, by the leader, which shrinks every frame and log that carries them.
-// See journal/full-load-failover.md.
+// See journal/decisions/full-load-failover.md.
 #pragma once
 
 #include <optional>

@@ -69,7 +69,8 @@ struct HostOptions {
   uint64_t peer_window_bytes = 8 * kMiB;
 
   // Commands of different tablets are prepared and applied on up to this many threads, with one
-  // thread for each `parallel_bytes_per_thread` that are due. See journal/one-event-loop.md.
+  // thread for each `parallel_bytes_per_thread` that are due. See
+  // journal/decisions/one-event-loop.md.
   uint32_t max_parallel_thread_count = 1;
   uint64_t parallel_bytes_per_thread = 128 * kKiB;
 

@@ -9,7 +9,8 @@
 namespace nyala::replication {
 
 // A server that gave up on a connection as quickly as a client does would add pings and
-// reconnections to a congested link, and keep it congested. See journal/packed-servers.md.
+// reconnections to a congested link, and keep it congested. See
+// journal/decisions/packed-servers.md.
 inline rpc::RpcClientOptions MakeRpcClientOptions(const HostOptions& host) {
   rpc::RpcClientOptions options;
   options.ping_interval = std::max(options.ping_interval, host.down_timeout);

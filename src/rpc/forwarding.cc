@@ -55,7 +55,7 @@ void ForwardRequest(RpcClient& client, std::string_view known_address, const Req
   }
 
   // The caller has selected this relay by a probe in the interactive lane, which also succeeds if
-  // the server accepts no new connection. See journal/relay-needs-a-new-connection.md.
+  // the server accepts no new connection. See journal/bugs/relay-needs-a-new-connection.md.
   using Response = proto::GetServerStatusResponse;
   client.Call<Response>(
       {.address = address,

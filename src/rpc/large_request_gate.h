@@ -1,4 +1,5 @@
-// Bounds the memory of large requests by leaving them in their sockets. See journal/overload.md.
+// Bounds the memory of large requests by leaving them in their sockets. See
+// journal/decisions/overload.md.
 #pragma once
 
 #include <cstdint>

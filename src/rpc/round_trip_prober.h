@@ -1,4 +1,4 @@
-// Tells a distant server from a silent one. See journal/distant-client-cannot-connect.md.
+// Tells a distant server from a silent one. See journal/bugs/distant-client-cannot-connect.md.
 #pragma once
 
 #include <memory>

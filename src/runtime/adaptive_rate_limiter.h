@@ -1,5 +1,5 @@
 // Finds the byte rate at which background work can use a disk or link without delaying the
-// foreground. See journal/disk-pacing.md.
+// foreground. See journal/decisions/disk-pacing.md.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,5 @@
-// The number of bytes that a background transfer may have in flight. See journal/delay-window.md.
+// The number of bytes that a background transfer may have in flight. See
+// journal/decisions/delay-window.md.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,5 @@
-// Measures how much a background activity delays the foreground. See journal/scheduler.md.
+// Measures how much a background activity delays the foreground. See
+// journal/decisions/scheduler.md.
 #pragma once
 
 #include <cstdint>

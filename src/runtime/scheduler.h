@@ -1,5 +1,5 @@
 // Divides what client traffic leaves of a server among its background work. See
-// journal/scheduler.md.
+// journal/decisions/scheduler.md.
 #pragma once
 
 #include <cstddef>

@@ -1,4 +1,4 @@
-// Classifies a server's disk space. Has no I/O. See journal/disk-space.md.
+// Classifies a server's disk space. Has no I/O. See journal/decisions/disk-space.md.
 #pragma once
 
 #include <cstdint>

@@ -20,7 +20,7 @@ namespace nyala::storage {
 namespace {
 
 constexpr size_t kMaxOpenFiles = 64;
-// Full buffers of large extents bypass the page cache. See journal/page-cache.md.
+// Full buffers of large extents bypass the page cache. See journal/decisions/page-cache.md.
 constexpr size_t kWriteBufferBytes = 1 * kMiB;
 constexpr absl::string_view kFileSuffix = ".extents";
 
@@ -226,7 +226,8 @@ class PackedExtent final : public Extent {
   }
 
   // Most extents of a half-empty file are about to be merged anyway, so copying them is worthwhile
-  // only once a third of all files' bytes is unreferenced. See journal/sustained-ingest.md.
+  // only once a third of all files' bytes is unreferenced. See
+  // journal/decisions/sustained-ingest.md.
   bool IsInSparseFile(bool is_space_low) const {
     if (is_space_low) return file_->is_selected_for_relocation;
     const Directory& directory = *file_->directory;

@@ -9,7 +9,7 @@
 namespace nyala::tserver {
 
 // The rest is for what no budget covers: the program, replicas, connections, the buffers of running
-// compactions and scans, and the allocator's free memory. See journal/memory-limit.md.
+// compactions and scans, and the allocator's free memory. See journal/decisions/memory-limit.md.
 inline uint64_t GetDivisibleBytes(const TabletServerOptions& options) {
   const uint64_t limit = options.memory_limit_bytes;
   return limit - std::min(limit / 2, 64 * kMiB);

@@ -1,6 +1,6 @@
 // Lets replicas expire history beyond their last write. A replica that lags does not know whether
 // its table's retention has changed, so it asks its leader. See
-// journal/raised-retention-on-lagging-replica.md.
+// journal/bugs/raised-retention-on-lagging-replica.md.
 #pragma once
 
 #include <vector>

@@ -1,5 +1,5 @@
 // The descriptions of recently altered tables, for clients whose schema a tablet has refused while
-// no master answers. See journal/idle-client-fails-in-master-outage.md.
+// no master answers. See journal/bugs/idle-client-fails-in-master-outage.md.
 #pragma once
 
 #include <cstdint>

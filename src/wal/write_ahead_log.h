@@ -32,10 +32,10 @@ struct LogOptions {
   // Released files are kept for reuse up to this count, and removed beyond it.
   size_t max_spare_file_count = 16;
   // Small batches extend a new file with up to this many zeros, so that most syncs write no file
-  // system metadata. See journal/wal-design.md.
+  // system metadata. See journal/decisions/wal-design.md.
   uint64_t max_prewrite_bytes = 256 * kKiB;
   // Lets RepairLog() restore any 4 KiB of each file. A small file gets at most an eighth of its
-  // size. See journal/log-repair.md.
+  // size. See journal/decisions/log-repair.md.
   uint64_t parity_bytes = 4608;
   // Each batch is padded to a multiple of this size, since a power loss can destroy a whole sector
   // that is being written. A file below 64 KiB uses at most a sixteenth of its size.

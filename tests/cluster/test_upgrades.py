@@ -18,7 +18,7 @@ from support.load import TIMEOUT, Load, wait_until, wait_until_healthy
 from support.pages import read_metrics, wait_for_verdict
 from support.tables import SIMPLE_SCHEMA
 
-LATEST_LEVEL = 3
+LATEST_LEVEL = 4
 
 
 def test_upgrade_rollback_and_finalization_under_load(start_cluster, run_nyala, monkeypatch):

@@ -1,4 +1,4 @@
-"""One expected failure for each entry of the README's known issues.
+"""One expected failure for each entry of the known issues.
 
 A script in scripts/ starts its own cluster in private namespaces. It exits with 1 while its bug
 shows, with 0 if the promise holds, and with 2 if its set-up fails. `--control` leaves the trigger

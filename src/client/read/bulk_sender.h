@@ -1,5 +1,6 @@
 // Sends one request for many tablets of a leader, without a TabletCall for each. A scan of more
-// tablets than its window makes its first attempts this way; see journal/location-cache.md.
+// tablets than its window makes its first attempts this way; see
+// journal/decisions/location-cache.md.
 #pragma once
 
 #include <string>

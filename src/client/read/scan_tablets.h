@@ -1,4 +1,4 @@
-// The tablets that a scan reads, at 8 bytes each. See journal/location-cache.md.
+// The tablets that a scan reads, at 8 bytes each. See journal/decisions/location-cache.md.
 #pragma once
 
 #include <cstdint>

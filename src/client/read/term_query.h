@@ -13,7 +13,7 @@ namespace nyala::client {
 
 // If all three voters are in the leader's term after the read began, no later leader had been
 // elected by then. Two are too few: one may be a superseded boot, whose disk also runs elsewhere.
-// See journal/point-reads.md.
+// See journal/decisions/point-reads.md.
 class TermQuery : public std::enable_shared_from_this<TermQuery> {
  public:
   explicit TermQuery(CoreContext& context)

@@ -1,4 +1,5 @@
-// The part of TabletDispatcher that watches requests in flight. See journal/hedged-requests.md.
+// The part of TabletDispatcher that watches requests in flight. See
+// journal/decisions/hedged-requests.md.
 //
 // A follower holds a hedge until the leader changes, so a hedge of a request that is merely slow
 // gains nothing. One sample call is hedged at first, and the others once there is evidence against

@@ -15,7 +15,7 @@ namespace nyala::client {
 // A probe goes directly to its server, on the connection of the overdue request, and any input on
 // that connection answers it. If it fails or is overdue, a second one goes through another server,
 // as in SWIM. If that one is clearly faster, it becomes Server::relay, until the direct route wins
-// again. See journal/hedged-requests.md.
+// again. See journal/decisions/hedged-requests.md.
 class RouteProber {
  public:
   // Runs when a suspect server answers, or when a server gets a faster route.

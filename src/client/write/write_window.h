@@ -1,4 +1,4 @@
-// The number of bytes that a Writer may have pending. See journal/overload.md.
+// The number of bytes that a Writer may have pending. See journal/decisions/overload.md.
 #pragma once
 
 #include <algorithm>

@@ -1,4 +1,5 @@
-// One attempt to create the replicas of many placed tablets. See journal/tablet-creation.md.
+// One attempt to create the replicas of many placed tablets. See
+// journal/decisions/tablet-creation.md.
 #pragma once
 
 #include <optional>

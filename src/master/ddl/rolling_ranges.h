@@ -16,7 +16,7 @@ using Ranges = google::protobuf::RepeatedPtrField<proto::KeyRange>;
 inline constexpr int kMaxRollingRangeCount = 10'000;
 
 // In microseconds since the Unix epoch. Hybrid timestamps can be ahead of every clock,
-// so these come from the wall clocks in heartbeats. See journal/rolling-ranges.md.
+// so these come from the wall clocks in heartbeats. See journal/decisions/rolling-ranges.md.
 // The tablet servers of one machine count once.
 struct ClusterTime {
   int64_t current = 0;  // The median of the live tablet servers, and with under three this master.

@@ -8,7 +8,7 @@
 namespace nyala::master {
 namespace {
 
-// Of an empty replica, including its reports. See journal/ddl-limits.md.
+// Of an empty replica, including its reports. See journal/decisions/ddl-limits.md.
 constexpr uint64_t kReplicaMemoryBytes = 4 * kKiB;
 // Replicas may take this fraction of a server's memory limit.
 constexpr uint64_t kReplicaMemoryDivisor = 2;

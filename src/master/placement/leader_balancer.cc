@@ -6,7 +6,7 @@ namespace nyala::master {
 namespace {
 
 // The servers' windows do not bound their sum, which can saturate the network of a large cluster.
-// See journal/scale-runs.md.
+// See journal/decisions/scale-runs.md.
 constexpr size_t kMaxBalancingTransfersPerRound = 1000;
 // A server that loses leaderships may be failing, which the master learns within this time.
 constexpr Duration kVerdictDelay = 1s;

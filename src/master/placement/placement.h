@@ -1,4 +1,4 @@
-// Chooses the servers of new replicas; see journal/placement.md.
+// Chooses the servers of new replicas; see journal/decisions/placement.md.
 #pragma once
 
 #include <functional>

@@ -1,4 +1,5 @@
-// Slows the writes of a tablet whose learner does not gain on them. See journal/large-tablets.md.
+// Slows the writes of a tablet whose learner does not gain on them. See
+// journal/decisions/large-tablets.md.
 #pragma once
 
 #include <algorithm>

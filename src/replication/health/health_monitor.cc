@@ -267,7 +267,7 @@ void HealthMonitor::UpdateOverload(MonotonicTime now) {
 }
 
 // Slowness that moves from master to master is the leader's load, and a demotion only moves it
-// again. See journal/scale-with-witnesses.md.
+// again. See journal/decisions/scale-with-witnesses.md.
 bool HealthMonitor::WereMostPeersRecentlySlow() const {
   const size_t slow_peer_count = std::ranges::count_if(peers_, [&](const auto& entry) {
     return entry.second.last_slow_time > evaluation_time_ - kRecentSlownessWindow;

@@ -14,7 +14,8 @@ namespace nyala::replication {
 // peaks. So a delay that most peers share, such as an overload or this server's own, marks nobody.
 // Each peer has a leaky bucket of slow time, which one long stall fills as well as many short ones.
 // Where several peers have had bursts of slowness that ended by themselves, it takes twice such a
-// burst to fill a bucket. See journal/server-health.md and journal/stability-at-scale.md.
+// burst to fill a bucket. See journal/decisions/server-health.md and
+// journal/decisions/stability-at-scale.md.
 class OutlierDetector {
  public:
   struct Options {

@@ -1,5 +1,5 @@
 // Combines the health reports of a server and its peers into the set of degraded servers. Has no
-// I/O. See journal/server-health.md.
+// I/O. See journal/decisions/server-health.md.
 #pragma once
 
 #include "absl/container/btree_map.h"

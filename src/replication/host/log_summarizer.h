@@ -1,5 +1,5 @@
 // Logs summaries, with which RebuildLog() limits the loss of earlier records to their replicas.
-// See journal/log-repair.md.
+// See journal/decisions/log-repair.md.
 #pragma once
 
 #include "replication/replicas/replica_set.h"

@@ -1,4 +1,4 @@
-// Adapts the parts of a host to its disk space. See journal/disk-space.md.
+// Adapts the parts of a host to its disk space. See journal/decisions/disk-space.md.
 #pragma once
 
 #include "replication/replicas/replica_set.h"

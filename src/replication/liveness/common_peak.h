@@ -11,7 +11,7 @@
 namespace nyala::replication {
 
 // The delays of one peer describe that peer. Those of two describe the machines or the network, and
-// so predict the delays of the others. See journal/stability-at-scale.md.
+// so predict the delays of the others. See journal/decisions/stability-at-scale.md.
 class CommonPeak {
  public:
   void RecordDelay(ServerId server_id, Duration delay) {

@@ -2,7 +2,7 @@
 //
 // A server with traffic sends frequent heartbeats to a few peers, its monitors, and slow ones to
 // the others. A monitor that misses them tells its own peers, which then probe the server. See
-// journal/adaptive-failure-detection.md.
+// journal/decisions/adaptive-failure-detection.md.
 #pragma once
 
 #include <bitset>

@@ -298,7 +298,7 @@ void ReplicaSet::Flush() {
 
 // Applying an entry follows a chain of pointers, each of which misses the cache on a server with
 // thousands of replicas. The chains of several replicas advance together, so that the misses
-// overlap. See journal/repair-latency.md.
+// overlap. See journal/decisions/repair-latency.md.
 void ReplicaSet::PrefetchScheduledReplicas(size_t first_position) const {
   const std::span<const TabletId> remaining =
       std::span(scheduled_tablet_ids_).subspan(first_position);

@@ -1,4 +1,5 @@
-// Sends fewer, fuller frames while small frames queue on their way. See journal/frame-pacing.md.
+// Sends fewer, fuller frames while small frames queue on their way. See
+// journal/decisions/frame-pacing.md.
 #pragma once
 
 #include <algorithm>

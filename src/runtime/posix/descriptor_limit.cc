@@ -30,7 +30,7 @@ absl::Status RaiseDescriptorLimit() {
   if (setrlimit(RLIMIT_NOFILE, &limit) != 0) return absl::ErrnoToStatus(errno, "setrlimit");
 
   // Each doubling of the descriptor table blocks a multithreaded process for an RCU grace period,
-  // about 40 ms, and a failover brings new connections. See journal/event-loop-stalls.md.
+  // about 40 ms, and a failover brings new connections. See journal/decisions/event-loop-stalls.md.
   const auto last_index = static_cast<int>(std::min(limit.rlim_max, kReservedDescriptorCount) - 1);
   close(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, last_index));
   return absl::OkStatus();

@@ -1,4 +1,4 @@
-// Resolves host names without blocking the loop. See journal/name-resolution.md.
+// Resolves host names without blocking the loop. See journal/decisions/name-resolution.md.
 #pragma once
 
 #include <map>

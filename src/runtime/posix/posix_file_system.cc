@@ -41,7 +41,7 @@ absl::Status MakeReadError(int error_number, const char* operation, const std::s
 }
 
 // A larger write takes huge pages for the page cache. A virtual machine has usually returned the
-// free ones to its host, so they cost four times as much. See journal/merge-on-write.md.
+// free ones to its host, so they cost four times as much. See journal/decisions/merge-on-write.md.
 constexpr size_t kMaxWriteBytes = 1 * kMiB;
 
 int CountVectorsOfOneWrite(std::span<const iovec> vectors) {

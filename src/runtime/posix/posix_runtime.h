@@ -19,10 +19,10 @@ struct PosixRuntimeOptions {
   Duration worker_idle_timeout = 5s;
 
   // For Executor::IsSaturated(). At 50, a loop that is 76% busy spends 7 to 15% more CPU per row.
-  // See journal/one-event-loop.md.
+  // See journal/decisions/one-event-loop.md.
   int min_offload_busy_percent = 90;
 
-  // For Executor::ExpectReply(). Zero never polls. See journal/point-reads.md.
+  // For Executor::ExpectReply(). Zero never polls. See journal/decisions/point-reads.md.
   Duration reply_poll_timeout = 300us;
 
   // Log lines go to standard error.

@@ -1,4 +1,5 @@
-// Decides when an idle loop polls for a reply instead of sleeping. See journal/point-reads.md.
+// Decides when an idle loop polls for a reply instead of sleeping. See
+// journal/decisions/point-reads.md.
 #pragma once
 
 #include <algorithm>

@@ -71,8 +71,9 @@ absl::StatusOr<TlsContextPtr> LoadTlsContext(const std::string& certificate_dire
   SSL_CTX* settings = context.get();
   SSL_CTX_set_min_proto_version(settings, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(settings, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256");
-  // A host's configuration may prefer P-384, which is slow in OpenSSL 3.0 (journal/tls.md). If
-  // X25519 is unavailable, as in FIPS mode, the host's list stays in effect.
+  // A host's configuration may prefer P-384, which is slow in OpenSSL 3.0
+  // (journal/decisions/tls.md). If X25519 is unavailable, as in FIPS mode, the host's list stays in
+  // effect.
   if (SSL_CTX_set1_groups_list(settings, "X25519:P-256:P-384") != 1) TakeOpenSslError();
   SSL_CTX_set_verify(settings, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   // Without resumption, every connection has its certificates checked.

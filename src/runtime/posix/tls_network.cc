@@ -37,8 +37,8 @@ class TlsStream : public Stream {
 };
 
 // Callers give up on a silent server sooner than a busy one answers a handshake. If each retry
-// started a new handshake, none might ever finish (journal/tls.md). So an abandoned handshake
-// continues, and the next Connect() to its address takes it over.
+// started a new handshake, none might ever finish (journal/decisions/tls.md). So an abandoned
+// handshake continues, and the next Connect() to its address takes it over.
 class TlsNetwork final : public Network {
  public:
   TlsNetwork(std::unique_ptr<Network> transport, TlsContextPtr context, Executor& executor,

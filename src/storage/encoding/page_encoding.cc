@@ -20,7 +20,8 @@ constexpr size_t kMinCompressedBytes = 128;
 // Decompression costs about as much per short string as the rest of its scan.
 constexpr size_t kMinSavedBytesPerString = 12;
 constexpr size_t kMaxLz4Ratio = 255;
-// Compresses 30% to 60% faster than the default, into 1% to 7% more. See journal/segment-format.md.
+// Compresses 30% to 60% faster than the default, into 1% to 7% more. See
+// journal/decisions/segment-format.md.
 constexpr int kLz4Acceleration = 4;
 
 // The rows [begin, end) of a column.

@@ -1,4 +1,4 @@
-// Chooses what to compact in one tablet. See journal/compaction-policy.md.
+// Chooses what to compact in one tablet. See journal/decisions/compaction-policy.md.
 #pragma once
 
 #include <span>

@@ -1,5 +1,5 @@
 // Estimates how many bytes a merge would remove from each live segment of a tablet. See
-// journal/garbage-keeps-disk-full.md.
+// journal/bugs/garbage-keeps-disk-full.md.
 #pragma once
 
 #include <vector>

@@ -4,7 +4,7 @@
 // A mark is a fact about the tablet's history, not about its files, so it stays true through the
 // flushes and compactions of newer data. Marks live in the cache. The ScanPreparer extends them as
 // rows are written, and a scan adds only what is newer than that. Keys are joined by their
-// fingerprints, and decoded only where those match. See journal/merge-on-write.md.
+// fingerprints, and decoded only where those match. See journal/decisions/merge-on-write.md.
 #pragma once
 
 #include <atomic>

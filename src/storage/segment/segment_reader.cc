@@ -18,7 +18,7 @@ constexpr uint64_t kMinSingleColumnChunkBytes = SegmentOptions().shared_chunk_by
 // Bounds the error of an estimate from a page that holds one long string.
 constexpr size_t kMaxReservedBytes = 2 * kMiB;
 // The kernel's read-ahead caches a file in large units, which are twice as fast to copy. Near the
-// end of a segment it would load other tablets' extents. See journal/scan-copies.md.
+// end of a segment it would load other tablets' extents. See journal/decisions/scan-copies.md.
 constexpr uint64_t kMinSequentialBytes = 2 * kMiB;
 
 const PodBuffer<char>& GetLargestArray(const ColumnVector& vector) {

@@ -1,4 +1,4 @@
-// Decides when a write request may start. See journal/write-admission.md.
+// Decides when a write request may start. See journal/decisions/write-admission.md.
 #pragma once
 
 #include <cstdint>

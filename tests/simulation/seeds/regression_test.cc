@@ -1,5 +1,5 @@
 // The scenarios of seeds that once failed, written out because a seed shifts with every change to
-// the product. journal/simulation-findings.md has the causes.
+// the product. journal/bugs/simulation-findings.md has the causes.
 #include <gtest/gtest.h>
 
 #include "simulation/cluster/workloads.h"

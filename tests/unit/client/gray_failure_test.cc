@@ -330,7 +330,7 @@ TEST_P(GrayFailureTest, KnownIssueCutOffServerAndADelayedOneExceed300Millisecond
   RunTimingDependentCheck([&] { ExpectLatencyIsBounded(); });
 }
 
-// An expected failure: it is skipped while the README's known issue shows.
+// An expected failure: it is skipped while the known issue shows.
 TEST_P(GrayFailureTest, CutOffServerAndOneThatIsDelayedInBothDirections) {
   ImpairLinks("tserver7", "", {.delay = 40ms});
   ImpairLinks("", "tserver7", {.delay = 40ms});

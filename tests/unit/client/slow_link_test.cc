@@ -59,7 +59,7 @@ TEST_P(DistantLinkTest, DistantServersFormACluster) {
 using VeryDistantLinkTest = DistantLinkTest;
 INSTANTIATE_TEST_SUITE_P(Delays, VeryDistantLinkTest, testing::Values(1s));
 
-// An expected failure: it is skipped while the README's known issue shows.
+// An expected failure: it is skipped while the known issue shows.
 TEST_P(VeryDistantLinkTest, DistantServersFormACluster) {
   const absl::Status status = CreateTableWithAllLinksDelayed();
   if (absl::IsUnavailable(status)) GTEST_SKIP() << status;

@@ -165,7 +165,7 @@ TEST_P(StaleCacheTest, WritesToAReplacedRangeWhileAFormerLeaderIsSilent) {
   EXPECT_EQ(client().ScanSorted().value().size(), 101);
 }
 
-// Without a wait after the drop, an expected failure for one of the README's known issues.
+// Without a wait after the drop, an expected failure for one of the known issues.
 TEST_P(StaleCacheTest, WritesToAReplacedRangeWhoseLeaderFallsSilentRightAfterTheDrop) {
   const std::string former_leader = LocateId(1).leader_address;
   ASSERT_THAT(stale().Write(Operation::kUpsert, {{1, 1}}), IsOk());

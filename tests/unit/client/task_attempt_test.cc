@@ -45,7 +45,7 @@ TEST_F(TaskAttemptTest, DelayedWriteOfAnEarlierAttemptIsRefused) {
   EXPECT_EQ(client().GetAmount(1), 3);
 }
 
-// An expected failure: see journal/superseded-attempts.md.
+// An expected failure: see journal/decisions/superseded-attempts.md.
 TEST_F(TaskAttemptTest, KnownIssueDelayedWriteOfFailedJobOverwritesLaterJob) {
   CreateTable(DefineHashTable(1));
   TestClient& failed_job = OpenAttemptClient({.job_id = 7});

@@ -84,7 +84,7 @@ TEST(MasterWitnessTest, DeadMasterStaysTheThirdWitnessUnlessItIsRemoved) {
   EXPECT_EQ(cluster.masters[1].node.metrics().GetMetric("witnesses").value(), 3);
 }
 
-// An expected failure: see journal/removed-dead-master-stays-witness.md.
+// An expected failure: see journal/bugs/removed-dead-master-stays-witness.md.
 TEST(MasterWitnessTest, KnownIssueTabletServerKeepsARemovedDeadMasterAsItsThirdWitness) {
   TestCluster cluster(1);
   cluster.InitializeCluster();
@@ -99,7 +99,7 @@ TEST(MasterWitnessTest, KnownIssueTabletServerKeepsARemovedDeadMasterAsItsThirdW
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(silent_count, 0), "silent_count");
 }
 
-// An expected failure: see journal/down-server-keeps-removed-witnesses.md.
+// An expected failure: see journal/bugs/down-server-keeps-removed-witnesses.md.
 TEST(MasterWitnessTest, KnownIssueMasterThatWasDownWaitsForTwoRemovedOnes) {
   TestCluster cluster(4);
   cluster.InitializeCluster();
@@ -143,7 +143,7 @@ TEST(MasterWitnessTest, StartWaitsForTheRemainingMastersButNotForRemovedOnes) {
   EXPECT_TRUE(cluster.world.RunUntil(is_active, 10s));
 }
 
-// An expected failure: see journal/restart-before-witnesses-are-chosen.md.
+// An expected failure: see journal/bugs/restart-before-witnesses-are-chosen.md.
 TEST(MasterWitnessTest, KnownIssueStartJustAfterInitializationWaitsForBothWitnesses) {
   TestCluster cluster(0);
   cluster.InitializeCluster();

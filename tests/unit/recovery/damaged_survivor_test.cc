@@ -481,7 +481,7 @@ TEST_F(DamagedSurvivorTest, ManyRarelyReadableBlocksDoNotPreventTheRecovery) {
   EXPECT_TRUE(client().ScanSorted().value() == rows_);
 }
 
-// An expected failure: see journal/lagging-intact-replica-restores-nothing.md.
+// An expected failure: see journal/bugs/lagging-intact-replica-restores-nothing.md.
 TEST_F(DamagedSurvivorTest, KnownIssueLaggingIntactReplicaRestoresNoDamagedOne) {
   DamageAllButALaggingReplica();
   world().RunFor(60s);

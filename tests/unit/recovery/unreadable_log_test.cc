@@ -327,7 +327,7 @@ TEST_F(UnreadableLogTest, ReplicaIsNotAbsentAfterTheRemovalOfItsDamagedLog) {
   for (const auto& server : health.status.tservers) EXPECT_EQ(server.omitted_replica_count, 0);
 }
 
-// An expected failure: see journal/replaced-replica-stays-absent.md.
+// An expected failure: see journal/bugs/replaced-replica-stays-absent.md.
 TEST_F(UnreadableLogTest, KnownIssueFormerlyAbsentReplicaRetainsALaterDamagedLog) {
   ASSERT_NO_FATAL_FAILURE(RecoverMastersAfterLogRemoval());
   FailReadsOfRecords([&] { CreateTablet("second", 3); });

@@ -249,7 +249,7 @@ TEST(RollbackTest, DiskThatNamesNoWitnessesWaitsForAllVoters) {
   ExpectCommandCount(cluster, 2, 1);
 }
 
-// An expected failure: see journal/upgrade-from-0-2-waits-for-every-peer.md.
+// An expected failure: see journal/bugs/upgrade-from-0-2-waits-for-every-peer.md.
 TEST(RollbackTest, KnownIssueIntactDiskThatNamesNoWitnessesWaitsForAllVoters) {
   ListCluster cluster(5);
   cluster.CreateTablet({0, 1, 2});
@@ -442,7 +442,7 @@ TEST(RollbackTest, ServerWithoutAWitnessQuorumCommitsInLargeQuorumsAfterAPause) 
   cluster.AppendToAll(1);
 }
 
-// An expected failure: see journal/restored-checks.md.
+// An expected failure: see journal/decisions/restored-checks.md.
 TEST(RollbackTest, KnownIssueMajorityCommitsNothingAfterTheLossOfThreeWitnesses) {
   ListCluster cluster(6);
   CreateWitnessedTablets(cluster, /*tablet_count=*/1);

@@ -144,7 +144,7 @@ TEST_F(IsolationTest, NewLeaderAppliesCompressedBacklogWithinTwiceItsMemoryBudge
   ExpectEqualChecksums(80);
 }
 
-// Its last check is an expected failure: it is skipped while the README's known issue shows.
+// Its last check is an expected failure: it is skipped while the known issue shows.
 TEST_F(IsolationTest, NewLeaderWithABacklogAndAFullDiskHandsOver) {
   StartCluster();
   const int server = (WaitForLeader() + 1) % kServerCount;
@@ -176,7 +176,7 @@ TEST_F(IsolationTest, NewLeaderAppliesUncompressedCommandsWhileAnotherBacklogWai
   EXPECT_TRUE(GetHost(server).FindReplica(kOtherTabletId)->IsReadyLeader());
 }
 
-// An expected failure: it is skipped while the README's known issue shows.
+// An expected failure: it is skipped while the known issue shows.
 TEST_F(IsolationTest, TabletHasAReadyLeaderWhileACompressedBacklogWaitsForFlushes) {
   StartCluster();
   const int leader = WaitForLeader();

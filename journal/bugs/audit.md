@@ -1,7 +1,7 @@
 # The audit
 
 A model that wrote none of the product listed its promises again, reviewed the checks that others had
-changed, and extended the [history test](history-test.md). It read the rejoin check and the
+changed, and extended the [history test](../decisions/history-test.md). It read the rejoin check and the
 simulator's checkers before it wrote the new workloads, but not the write, scan or storage code. The [second audit](second-audit.md) has the
 later findings, and the runs at the last source change.
 
@@ -58,7 +58,7 @@ the checksum comparison reports the harm, but that was clean in every run, becau
 My first script had one tablet, and lost nothing in the first row's sequence. With 24 tablets it did,
 probably because each tablet ranks its candidates differently.
 
-6bd53ef fixed the first row ([replica-identity.md](replica-identity.md)). **The rows with A down still
+6bd53ef fixed the first row ([replica-identity.md](../decisions/replica-identity.md)). **The rows with A down still
 lose acknowledged writes.** From what B and C know, they equal a power loss after which A never returns,
 and that must recover. Only evidence outside the log, such as a changed inode, or a master's
 acknowledgement of each write could tell them apart.
@@ -94,7 +94,7 @@ the same lead shortens the 10 minutes of a retry record; that could only leave a
 | `LeaderWithAHungDiskIsReplaced` used 2 s | Too weak. It uses the default: no election at 4.5 s, and one per tablet by 5.5 s. |
 | `ReadTablet` in the DDL tests retried on `NOT_LEADER` | Undone. 6bd53ef fixed the server's answer instead. |
 | Schema tests and a fuzzer lost cases | Accepted: their three functions had no caller and were deleted. |
-| `make test-threads` leaves out the test of a signal at start | Accepted with a doubt. The test still runs in the ordinary build, and the handler is installed before the port opens. The cause was [found later](one-event-loop.md), and the test runs there again. |
+| `make test-threads` leaves out the test of a signal at start | Accepted with a doubt. The test still runs in the ordinary build, and the handler is installed before the port opens. The cause was [found later](../decisions/one-event-loop.md), and the test runs there again. |
 | The `scaling` workloads may have 3 servers | Correct: they are new, and their count is checked exactly. |
 | Other changes to tests since 0.1.0 | New cases, or new signatures with the same assertions |
 

@@ -1,7 +1,7 @@
 # The fourth audit
 
 A model that wrote none of the product checked the changes from a2b2edb to ace1493 against the brief and the
-[guarantees](../docs/guarantees.md). It is a model's review, not a person's. It found no lost, repeated, stale or
+[guarantees](../../docs/guarantees.md). It is a model's review, not a person's. It found no lost, repeated, stale or
 wrong answer. It found three checks that were weakened after they had failed, and two that lost some coverage.
 
 ## The promises that the changes put at risk

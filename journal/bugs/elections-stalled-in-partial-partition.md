@@ -1,6 +1,6 @@
 # Elections stalled while one server was cut off and another was slow
 
-Found by the model that measured gray failures on real machines; see [server-health.md](server-health.md), which has
+Found by the model that measured gray failures on real machines; see [server-health.md](../decisions/server-health.md), which has
 stalls of 2.4 to 6 s and no cause.
 
 **Reproduction.** `GrayFailureTest`'s load on 600 tablets, with a random server cut off from four of its eight peers, and

@@ -253,7 +253,7 @@ damage scenario in every seed. Writes were lost only in forced recoveries.
 | 203001170 (by its position; not replayed), and 162 on a branch | One flipped bit quarantines a server | The bit was in the only batch header of a file whose marker a power loss had dropped. Without a valid header, the file counted as a spare, and was never searched. | The first header is corrected too. `FlippedBitInTheOnlyBatchHeaderOfAFileIsRepaired` |
 | 300000575, 310021340, 310036371* | A server never becomes active, or never commits | Most of its witnesses were wiped, one after the other. Only half were waived, since servers might merely have exchanged addresses. | A successor that got its ID at that address always counts. `ServerRestartsAfterMostOfItsWitnessesWereWiped`. It replaces a fix for replaced masters only. |
 | 310042877* | The masters never elect a leader | By the log, a new master took the only server that it knew as its sole witness, and that machine was lost during the next change. | An empty server takes no sole witness. `EmptyServerDoesNotDependOnTheFirstServerThatItLearnsOf` |
-| 310004170, 310013653, 310022775, 310043737* | A quarantined directory is removed after a forced recovery | It had no readable checkpoint. | See [quarantine.md](quarantine.md) |
+| 310004170, 310013653, 310022775, 310043737* | A quarantined directory is removed after a forced recovery | It had no readable checkpoint. | See [quarantine.md](../decisions/quarantine.md) |
 | 310005177, 310012810, 310013330 | A server with a duplicate address quarantines its empty directory | A master that had just started accepted it. | The same |
 | 310055700*, 310056601* | A forced recovery loses a write, although one quarantined log has it | The new salvage set aside the entries after a checkpoint whose next entry was released, and forgot them at a gap. | They are kept. Both seeds then pass. `LogSalvageTest`. Two guesses by reading came first, and changed neither seed, but were real: entries whose checkpoint was released, and lost watermarks of writers. |
 | 310007571 | A tablet has no leader after a forced recovery | An uncommitted joint configuration | The same. `TabletThatLosesItsMajorityInAnUncommittedJointConfigurationIsRecovered` |
@@ -301,7 +301,7 @@ ends before its rows are read again. The scenario is unchanged.
 
 ## Open: a start after the loss of two witnesses
 
-Seed 8100440 fails at ea567f2 with "tserver0 is not active". It is the [documented wait](../docs/witnesses.md#when-witnesses-are-missing)
+Seed 8100440 fails at ea567f2 with "tserver0 is not active". It is the [documented wait](../../docs/witnesses.md#when-witnesses-are-missing)
 of a start while two witnesses and a peer are down, and no new bug. tserver1 and tserver3, two of that server's five witnesses,
 are lost at 1.3 and 6.2 s, and tserver3 is also a voter of its tablet. The server restarts four times by 8.1 s, and never
 replaces either witness. Its log asks for `--lost-witnesses` with the ID of tserver3, which the simulated operator does not

@@ -1,7 +1,7 @@
 # A leader master was demoted by a report that lasted one evaluation
 
 Found by `GrayFailureTest.LoadThatFollowsTheLeaderMasterStopsMovingIt`, with one further election in seeds 2 and 11 of 24.
-[Earlier runs](gray-failure-runs.md) had the same symptom with other seeds.
+[Earlier runs](../decisions/gray-failure-runs.md) had the same symptom with other seeds.
 
 **Cause.** A master reports no slowness once both of its peers were slow within 60 s. But an evaluation noted the slow peers before it
 updated the outlier detectors, and built its report afterwards. So the second slow peer was reported once, and withdrawn by the next

@@ -2,7 +2,7 @@
 
 A check that has never failed proves little. To see what the suite detects, 37 bugs were put into a
 scratch clone, each behind an environment variable, and enabled one at a time. None is in this
-repository. [simulation-findings.md](simulation-findings.md) has an earlier round, which led to
+repository. [simulation-findings.md](../bugs/simulation-findings.md) has an earlier round, which led to
 several of the simulator's faults.
 
 ## Result

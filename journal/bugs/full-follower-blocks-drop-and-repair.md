@@ -29,5 +29,5 @@ A tablet whose leader has died must commit its new leader's no-op before a scan.
 full follower's vote, and commit a write below the scan's timestamp.
 
 The full follower could keep its rows and store only the leader's log end, like a replica with
-[lost log records](log-repair.md#wider-damage-summaries). Its acknowledgement would then commit entries that one server holds, and it would
+[lost log records](../decisions/log-repair.md#wider-damage-summaries). Its acknowledgement would then commit entries that one server holds, and it would
 refuse its vote to the returning server. That weakens the quorum, so it was rejected on paper.

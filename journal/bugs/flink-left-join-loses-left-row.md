@@ -31,7 +31,7 @@ checkpoint could separate from its new row. The change fails jobs that work, so 
 - Writing the row in the sink: the delete of a left row reaches it as the same `-D(1, 2)`.
 
 **Workaround.** A filter on a non-key column of the right input makes the planner keep `UPDATE_BEFORE`. It is in
-[the manual](../docs/flink.md#outer-joins). The mirrored `RIGHT JOIN` loses the row too, and the filter corrects it. A
+[the manual](../../docs/flink.md#outer-joins). The mirrored `RIGHT JOIN` loses the row too, and the filter corrects it. A
 `FULL JOIN` with `COALESCE` of the keys and `ON CONFLICT DO DEDUPLICATE` was right without a filter.
 
 **Tests.** `NyalaSinkTest.knownIssueLeftJoinLosesLeftRow`, an expected failure, and `leftJoinWithFilteredRightInputKeepsLeftRow`.

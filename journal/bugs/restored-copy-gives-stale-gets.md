@@ -7,7 +7,7 @@ Reproductions: `restored_copy_gives_stale_gets`, `restored_master_gives_stale_ca
 **How it showed.** A leader and one follower were cut off. A copy of the follower's disk was started on the other side,
 and elected a leader with the third replica. Gets, `list_tables` and `open_table` behind the partition stayed stale.
 
-**Cause.** [witnesses.md](witnesses.md) argued that a read needs only a plain majority. That assumed one running process
+**Cause.** [witnesses.md](../decisions/witnesses.md) argued that a read needs only a plain majority. That assumed one running process
 per server ID. The witnesses refuse the earlier boot, but a read never asked them.
 
 **Fix.** Every confirmation round needs a large quorum or a witnessed majority. That includes the round before a copy
@@ -31,7 +31,7 @@ follower, gets a leader's round instead. Only the cluster's status keeps the pla
 syncs of concurrent writes. In `GrayFailureTest.SilentLoss`, the first version raised the p99 of gets from under 2.1 to
 6.8 ms with a round trip of up to 1 ms, and from under 21 to 25 ms with one of up to 6 ms. That test allowed gets twice
 their own p99 before the fault, which relied on the plain majority. It then held them to the bound of writes, which the
-review below tightened. Gets also stop whenever writes do; see [get-needs-witnesses.md](get-needs-witnesses.md).
+review below tightened. Gets also stop whenever writes do; see [get-needs-witnesses.md](../decisions/get-needs-witnesses.md).
 
 **Scans during a failure** take two more round trips, and then missed their bounds in the same test whenever they met the
 master's balancing, once a second. 0.3.0 missed them too, in 4 of 12 seeds of `SlowLink`. Skipping only the transfers of

@@ -31,7 +31,7 @@ outage figures.
 | 2 | `nyala sql` returned the wrong one of two columns that differ in case. | The same, for DuckDB | It refuses the statement. |
 | 3 | A pyarrow join with `to_dataset()` crashed the process. | The same | It raises an error. |
 | 4 | `cluster check --checksum` stayed unhealthy for 107 s and 123 s, at a load average of 90. | `restart_one_by_one`, `lose_tserver` | A tablet that was dropped during the check counted as unhealthy, and every slow check met one. The check now lists the tables of unhealthy tablets again. This may also explain the first audit's 92.7 s. |
-| 5 | Restored files lost writes under load, as documented. At 1c7c313, 20 tablets also had unequal replicas, and 49 still had no leader after 4 minutes. | `roll_back_without_witness` | [restored-files.md](restored-files.md) |
+| 5 | Restored files lost writes under load, as documented. At 1c7c313, 20 tablets also had unequal replicas, and 49 still had no leader after 4 minutes. | `roll_back_without_witness` | [restored-files.md](../decisions/restored-files.md) |
 
 My first version of that fault stopped one server, copied another, and killed all of them 10 to 200 ms
 later. It passed on the faulty code: with five tablet servers, the other peers had witnessed a later

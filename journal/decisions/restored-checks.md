@@ -12,7 +12,7 @@ because any change of the product shifts the simulator's timing. They cannot fai
 | `CreationSurvivesTheLossOfTwoServersAndLeavesNoGarbage` runs with the leader balancer (2dd0d45) | 61 seeds pass. Its reads still do not retry, so one can meet a transfer again. |
 | 55 ms instead of 65 in `ProbeByOneFollowerReplacesAnIdleSilentLeader` and `RepeatedPausesRaiseOnlyTheTimeoutOfThatServer` (04d72d9) | 61 seeds pass each |
 | The durability checker refuses a master's commit of an entry of the previous term | 600 simulator seeds pass. It was not run against a master that does so. |
-| The simulator loses a third witness (693f454, 28e2c87), in half of its seeds | See [simulated-witness-loss.md](simulated-witness-loss.md) |
+| The simulator loses a third witness (693f454, 28e2c87), in half of its seeds | See [simulated-witness-loss.md](../bugs/simulated-witness-loss.md) |
 | `StabilityTest` bounds the witness calls of the first 2 s | bcbdbdb had restored that. No other bound of that file was ever raised. |
 
 ## Expected failures

@@ -3,7 +3,7 @@
 The simulator's checkers were written next to the product. This test is the independent check on real
 processes: its workloads and checkers were written from the brief, the interface list and the user
 manual. The product's source was opened only afterwards, to diagnose failures and describe the
-rollback window. The author then also fixed findings 1, 2, 4 and 5. [audit.md](audit.md) has the later
+rollback window. The author then also fixed findings 1, 2, 4 and 5. [audit.md](../bugs/audit.md) has the later
 workloads, findings and runs.
 
 ## Design

@@ -5,7 +5,7 @@
 **Symptom.** Two servers each lose a record of one table, beyond what the parity restores, and the third is down. Both quarantined
 everything, so another table, whose records were intact, waited for `nyala cluster recover`.
 
-**Cause.** Only a later [summary](log-repair.md#wider-damage-summaries) proved which replicas lost nothing, and none follows the last second.
+**Cause.** Only a later [summary](../decisions/log-repair.md#wider-damage-summaries) proved which replicas lost nothing, and none follows the last second.
 An idle server's log ends with a summary, so damage to that had the same effect at any time.
 
 | Option | Verdict |

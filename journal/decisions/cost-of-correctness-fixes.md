@@ -43,9 +43,9 @@ No fix was measured alone.
 
 | Fix | Observation |
 |---|---|
-| [Padded log syncs](garbled-sector-loses-write.md) | A sync of `small-writes` holds 4,111 bytes instead of 611, so the log grows 6.6 times as fast. The mean sync takes 9% longer and the servers use 4% more CPU, but both ranges overlap. |
-| [Gets wait for both followers](restored-copy-gives-stale-gets.md) | No cost is visible at a low load. Beside heavy writes, the median get takes 0.28 ms (28%) longer. While a replica is missing, when a get also asks the witnesses, it takes 2.5 times as long. |
-| [Fenced scans](snapshot-timestamp-not-fenced.md) | The median latency of scans is unchanged, with and without writes. |
+| [Padded log syncs](../bugs/garbled-sector-loses-write.md) | A sync of `small-writes` holds 4,111 bytes instead of 611, so the log grows 6.6 times as fast. The mean sync takes 9% longer and the servers use 4% more CPU, but both ranges overlap. |
+| [Gets wait for both followers](../bugs/restored-copy-gives-stale-gets.md) | No cost is visible at a low load. Beside heavy writes, the median get takes 0.28 ms (28%) longer. While a replica is missing, when a get also asks the witnesses, it takes 2.5 times as long. |
+| [Fenced scans](../bugs/snapshot-timestamp-not-fenced.md) | The median latency of scans is unchanged, with and without writes. |
 
 ## An earlier attempt on a contended host
 
@@ -86,7 +86,7 @@ a shortage of CPU than 0.3.0.
 ## At the release
 
 The same again, with `a47d63b` and `abf8e37`. All 24 runs passed, and `silent-loss` carried 407,000 to 409,000 rows/s in each.
-[performance.md](../docs/performance.md#release-040-beside-030) has the medians.
+[performance.md](../../docs/performance.md#release-040-beside-030) has the medians.
 
 | Runs 1; 2; 3 | 0.3.0 | 0.4.0 |
 |---|---|---|

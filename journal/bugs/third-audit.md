@@ -14,7 +14,7 @@ and the guarantees. It is a model's review, not a person's. It found no lost, re
 ## History test
 
 One shared 32-core machine. Seconds are those requested for the load. Each run injected every kind of fault, and
-passed all 14 checkers, which cover the promises in [guarantees.md](../docs/guarantees.md).
+passed all 14 checkers, which cover the promises in [guarantees.md](../../docs/guarantees.md).
 
 | Commit | Seed | Seconds | Options | Faults | Writes with a result | Longest wait for health |
 |---|---|---|---|---|---|---|

@@ -68,7 +68,7 @@ entries, if answers count as witnessed once they are synced.
 
 ## What differs from the first design
 
-- **Reads need only a majority** (wrong; see [restored-copy-gives-stale-gets.md](restored-copy-gives-stale-gets.md)). A later
+- **Reads need only a majority** (wrong; see [restored-copy-gives-stale-gets.md](../bugs/restored-copy-gives-stale-gets.md)). A later
   election was itself durable, so every majority of confirmed servers
   includes a voter that remembers it. Only entries, votes and fences pay.
 - **Unequal quorums** replace a separate mode for three machines: half of the witnesses for a position, more

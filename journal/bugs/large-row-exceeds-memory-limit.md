@@ -1,6 +1,6 @@
 # Open: one large row exceeds a small memory limit
 
-**Shown by** `storage/large_row_exceeds_memory_limit`, the expected failure for a limit that [the design](memory-limit.md#not-solved) left open.
+**Shown by** `storage/large_row_exceeds_memory_limit`, the expected failure for a limit that [the design](../decisions/memory-limit.md#not-solved) left open.
 Rows of 30 MiB take servers with a limit of 64 MiB past 100 MiB. Each logs its warning.
 
 **Cause.** The received frame, the log's batch, the memtable and the flush each hold the row, and an idle server takes 11 MiB.

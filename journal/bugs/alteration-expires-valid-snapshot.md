@@ -8,7 +8,7 @@
    snapshot expired at an age of 4 s, with a retention of 12 s.
 2. Three alterations renamed 700 columns each. The snapshot expired at once.
 
-**Cause.** The catalog keeps former column names, so that a scan can detect [a reused one](reused-names.md). When it
+**Cause.** The catalog keeps former column names, so that a scan can detect [a reused one](../decisions/reused-names.md). When it
 forgets a name, it refuses all earlier snapshots. It measured the name's age by the alteration's timestamp, which can be
 ahead of the wall clock, and it keeps at most 2,000 names.
 

@@ -13,4 +13,4 @@ or more however small it is, since it needs a flush and several round trips.
 although other programs left the cluster under three of its four processors. With still fewer, two runs did not recover
 within 30 s; the script also counts writes that time out.
 
-**Cost.** Writes on a saturated server compete with more copies; see [repair-latency.md](repair-latency.md).
+**Cost.** Writes on a saturated server compete with more copies; see [repair-latency.md](../decisions/repair-latency.md).
