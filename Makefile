@@ -21,6 +21,7 @@ JAVA_PACKAGES := default-jdk-headless maven
 PYTHON_TEST_PACKAGES := chromium chromium-driver iproute2 libnss3-tools prometheus spin
 HISTORY_PACKAGES := iproute2 nftables $(GO_PACKAGES)
 FUZZ_PACKAGES := clang libclang-rt-dev
+KNOWN_BUG_PACKAGES := e2fsprogs openssl
 LINT_PACKAGES := clang clang-format clang-tidy $(GO_PACKAGES) $(JAVA_PACKAGES)
 
 CXX_FILES = $(shell git ls-files '*.cc' '*.h')
@@ -29,6 +30,9 @@ SANITIZED_DIRECTORY := $(BUILD_DIRECTORY)-sanitized
 THREADS_DIRECTORY := $(BUILD_DIRECTORY)-threads
 FUZZ_DIRECTORY := $(BUILD_DIRECTORY)-fuzz
 FUZZ_SECONDS ?= 20
+# The last release, 0.4.0.
+PREVIOUS_COMMIT ?= c7b0edb6
+PREVIOUS_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/release-$(PREVIOUS_COMMIT)
 MINIMUM_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/minimum-versions
 MINIMUM_VERSION_TESTS ?= tests/cluster/test_security.py $(patsubst %,tests/python/test_%.py, \
   backup bench_result bench_workload error_output exports flight_sql pushdown sql_pushdown \
@@ -66,11 +70,16 @@ endef
 .PHONY: build demo test test-cpp test-python test-sanitized test-packaging lint format \
   test-threads test-fuzz test-history history-dependencies dependencies lint-dependencies \
   python-test-dependencies configure package clean java java-library install-java test-java \
-  lint-java test-known-bugs test-minimum-versions
+  lint-java test-known-bugs test-minimum-versions prepare build-threads test-upgrade
 .NOTPARALLEL:
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
+
+# Everything that several checks share, so that .ci/run can then run them concurrently.
+prepare: python-test-dependencies history-dependencies lint-dependencies build package java-library \
+  $(VENV)/requirements-test $(VENV)/requirements-lint
+	$(call install_packages,$(FUZZ_PACKAGES) $(KNOWN_BUG_PACKAGES))
 
 demo: package
 	$(VENV)/bin/nyala demo
@@ -120,7 +129,7 @@ test-history: package history-dependencies $(VENV)/requirements-test
 # An expected failure for each known issue. Most scripts wait, but those in stress/ use many cores.
 test-known-bugs: export NYALA_BUILD := $(abspath $(BUILD_DIRECTORY))
 test-known-bugs: build package history-dependencies $(VENV)/requirements-test
-	$(call install_packages,e2fsprogs openssl)
+	$(call install_packages,$(KNOWN_BUG_PACKAGES))
 	$(VENV)/bin/python -m pytest -rsX --numprocesses $$(( ($(JOB_COUNT) + 1) / 2 )) --dist worksteal \
 	  tests/known_bugs -k 'not stress/'
 	$(VENV)/bin/python -m pytest -rsX --numprocesses $$(( ($(JOB_COUNT) + 7) / 8 )) --dist worksteal \
@@ -133,16 +142,18 @@ test-sanitized: dependencies
 	cmake --build $(SANITIZED_DIRECTORY) --parallel $(JOB_COUNT)
 	$(CTEST) --test-dir $(SANITIZED_DIRECTORY)
 
+build-threads: dependencies
+	cmake -S . -B $(THREADS_DIRECTORY) -G Ninja -DNYALA_SANITIZERS=thread $(CMAKE_ARGUMENTS)
+	cmake --build $(THREADS_DIRECTORY) --parallel $(JOB_COUNT) \
+	  --target nyalad nyalad-previous client_test posix_runtime_test storage_test
+
 # The multithreaded unit tests, and the cluster tests' servers, under ThreadSanitizer. The tests
 # restart servers that end, so reports go to files, and any file fails the target. The demo offers a
 # fixed load, which instrumented servers cannot carry, and 300 of them need too much memory.
 # Those servers also start no child to hold their memory.
 test-threads: REPORT_DIRECTORY := $(abspath $(THREADS_DIRECTORY))/reports
 test-threads: export TSAN_OPTIONS := suppressions=$(abspath tests/thread_sanitizer_suppressions.txt)
-test-threads: package python-test-dependencies $(VENV)/requirements-test
-	cmake -S . -B $(THREADS_DIRECTORY) -G Ninja -DNYALA_SANITIZERS=thread $(CMAKE_ARGUMENTS)
-	cmake --build $(THREADS_DIRECTORY) --parallel $(JOB_COUNT) \
-	  --target nyalad nyalad-previous client_test posix_runtime_test storage_test
+test-threads: build-threads package python-test-dependencies $(VENV)/requirements-test
 	$(THREADS_DIRECTORY)/bin/client_test --gtest_brief --gtest_filter='PublicApiTest.*'
 	$(THREADS_DIRECTORY)/bin/posix_runtime_test --gtest_brief
 	$(THREADS_DIRECTORY)/bin/storage_test --gtest_brief --gtest_filter='Concurrency*:Memtable*'
@@ -157,6 +168,16 @@ test-threads: package python-test-dependencies $(VENV)/requirements-test
 	  --deselect tests/cluster/test_status_pages.py::test_many_servers_are_paged_and_searched \
 	  --deselect tests/cluster/test_bench.py::test_demo_prints_working_program; \
 	  status=$$?; ! grep -r '' $(REPORT_DIRECTORY) --no-filename && exit $$status
+
+# A rolling upgrade from the last release's nyalad, which is built from the repository's history.
+test-upgrade: package $(VENV)/requirements-test
+	@mkdir -p $(PREVIOUS_DIRECTORY)
+	git archive $(PREVIOUS_COMMIT) | tar --extract --directory $(PREVIOUS_DIRECTORY)
+	cmake -S $(PREVIOUS_DIRECTORY) -B $(PREVIOUS_DIRECTORY)/build -G Ninja -DNYALA_BUILD_TESTS=OFF \
+	  $(CMAKE_ARGUMENTS)
+	cmake --build $(PREVIOUS_DIRECTORY)/build --parallel $(JOB_COUNT) --target nyalad
+	NYALA_PREVIOUS_SERVER=$(PREVIOUS_DIRECTORY)/build/bin/nyalad \
+	  $(VENV)/bin/python -m pytest tests/cluster/test_upgrades.py
 
 # Runs each fuzzer for FUZZ_SECONDS.
 test-fuzz: dependencies

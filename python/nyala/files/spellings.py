@@ -1,7 +1,8 @@
 """The ways in which people write numbers, dates and times, and a parser of one such text.
 
 The patterns are valid for both `re` and pyarrow's RE2, and ignore case. DuckDB's and pyarrow's own
-lenient conversions are not used here, because they round and guess (journal/decisions/file-import.md).
+lenient conversions are not used here, because they round and guess
+(journal/decisions/file-import.md).
 """
 
 import base64
