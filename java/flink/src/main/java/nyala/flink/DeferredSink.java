@@ -1,7 +1,9 @@
 package nyala.flink;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Collection;
+import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.sink2.Committer;
 import org.apache.flink.api.connector.sink2.CommitterInitContext;
 import org.apache.flink.api.connector.sink2.Sink;
@@ -10,6 +12,7 @@ import org.apache.flink.api.connector.sink2.SupportsCommitter;
 import org.apache.flink.api.connector.sink2.WriterInitContext;
 import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.dag.Transformation;
+import org.apache.flink.api.java.functions.KeySelector;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.core.execution.CheckpointingMode;
 import org.apache.flink.core.io.SimpleVersionedSerializer;
@@ -31,7 +34,7 @@ import org.apache.flink.util.InstantiationUtil;
  */
 record DeferredSink<T>(NyalaSink<T> sink)
     implements Sink<T>, SupportsCommitter<byte[]>, SupportsPreWriteTopology<T> {
-  /** Adds no operator. Flink calls this with the job's final configuration. */
+  /** Flink calls this with the job's final configuration. */
   @Override
   public DataStream<T> addPreWriteTopology(DataStream<T> input) {
     StreamExecutionEnvironment job = input.getExecutionEnvironment();
@@ -50,7 +53,24 @@ record DeferredSink<T>(NyalaSink<T> sink)
               .noneMatch(DeferredSink::isUnboundedSource),
           "execution.checkpointing.interval");
     }
-    return input;
+    return input.getParallelism() == 1 ? input : partitionByKey(input);
+  }
+
+  /**
+   * Subtasks commit in any order, so one of them must get all changes of a key, even if the source
+   * moves that key to another subtask. The result is not keyed, because the sink has no keyed
+   * state.
+   */
+  private DataStream<T> partitionByKey(DataStream<T> input) {
+    var getters = sink.declaredPrimaryKey.stream().sorted().map(sink.gettersByColumn::get).toList();
+    KeySelector<T, Integer> hashKey =
+        record -> {
+          Object[] key = new Object[getters.size()];
+          Arrays.setAll(key, index -> getters.get(index).apply(record));
+          return Arrays.deepHashCode(key);
+        };
+    return new DataStream<>(
+        input.getExecutionEnvironment(), input.keyBy(hashKey, Types.INT).getTransformation());
   }
 
   @Override

@@ -8,7 +8,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import nyala.client.Client;
@@ -38,6 +40,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** When the changes of a query reach the table, through restarts and rescalings. */
 class DeferredSinkTest extends SinkTestBase {
   private static final String KEY_COLUMN = "id BIGINT PRIMARY KEY NOT ENFORCED";
+  private static final AtomicLong EMITTED_COUNT = new AtomicLong();
+  private static final CountDownLatch INSERT_RECEIVED = new CountDownLatch(1);
 
   /**
    * The first attempt gets the score 1, and fails once that row is stored or a timeout has passed.
@@ -152,8 +156,6 @@ class DeferredSinkTest extends SinkTestBase {
     }
   }
 
-  private static final AtomicLong EMITTED_COUNT = new AtomicLong();
-
   /** Inserts the IDs 1 to 4, and after a restore deletes the ID 1. */
   private static JobClient startRescalableJob(Configuration configuration, int parallelism)
       throws Exception {
@@ -210,6 +212,38 @@ class DeferredSinkTest extends SinkTestBase {
     second.cancel().get();
     assertThat(Stream.of(1, 2, 3, 4).filter(id -> table.getRow(id).isPresent()))
         .containsExactly(2, 3, 4);
+  }
+
+  /** One subtask inserts the key and ends last. Another one deletes the key in between. */
+  @Test
+  void keyThatMovesToAnotherSubtaskKeepsItsOrder() throws Exception {
+    final Table table = createTable("moved", "");
+    NyalaSink<Long> sink =
+        new NyalaSink<Long>(new ClientOptions(CLUSTER.getMasters()), "moved")
+            .addColumn("id", change -> 1);
+    sink.declaredPrimaryKey = Set.of("id");
+    sink.rowKindGetter =
+        change -> {
+          INSERT_RECEIVED.countDown();
+          return change == 0 ? RowKind.INSERT : RowKind.DELETE;
+        };
+    var job = StreamExecutionEnvironment.getExecutionEnvironment();
+    job.fromData(0L, 1L)
+        .rebalance()
+        .flatMap(
+            (Long change, Collector<Long> output) -> {
+              if (change == 0) {
+                output.collect(change);
+                Thread.sleep(1000);
+              } else {
+                INSERT_RECEIVED.await();
+                output.collect(change);
+              }
+            },
+            Types.LONG)
+        .sinkTo(new DeferredSink<>(sink));
+    job.execute();
+    assertThat(table.getRow(1)).isEmpty();
   }
 
   private static TableResult startCounting(
