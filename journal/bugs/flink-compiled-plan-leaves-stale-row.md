@@ -1,5 +1,7 @@
 # A compiled Flink plan bypassed the refusal of mini-batches
 
+The [redesign of the sink](../decisions/flink-retractions.md) has replaced the code and tests below, and closed what they left open.
+
 **Found by.** A model that tested the clients and wrote none of the code.
 
 **Symptom.** `flink_compiled_plan_leaves_stale_row`: `COMPILE PLAN` and `EXECUTE PLAN` ran `GROUP BY ... HAVING` with

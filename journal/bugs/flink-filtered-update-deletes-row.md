@@ -1,5 +1,7 @@
 # The Flink SQL sink applied an update as a delete and an insert
 
+The [redesign of the sink](../decisions/flink-retractions.md) has replaced the code and tests below, and closed what they left open.
+
 **Found by.** A model that tested the connectors and wrote none of the code.
 
 **Symptom.** `flink_filtered_update_deletes_row`: with a `WHERE` or `HAVING` that was always true, an update erased

@@ -1,4 +1,6 @@
-# A left join loses its left row (open)
+# A left join loses its left row
+
+The [redesign of the sink](../decisions/flink-retractions.md) has replaced the code and tests below, and closed what they left open.
 
 **Found by.** A model that tested the Flink sink and wrote none of the code.
 

@@ -1,5 +1,7 @@
 # A parallel Flink join deleted the rows of a table with a version column
 
+The [redesign of the sink](../decisions/flink-retractions.md) has replaced the code and tests below, and closed what they left open.
+
 **Found by.** A model that tested the clients and wrote none of the code.
 
 **Symptom.** `flink_parallel_join_loses_rows`: an aggregation, joined on a changing column at parallelism 3, left 0 of 100

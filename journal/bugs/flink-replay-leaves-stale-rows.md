@@ -1,5 +1,7 @@
 # A Flink replay leaves rows that the query has retracted
 
+The [redesign of the sink](../decisions/flink-retractions.md) has replaced the code and tests below, and closed what they left open.
+
 **Found by.** A model that tested the connectors and wrote none of the code.
 
 **Symptom.** `flink_replay_leaves_stale_rows`: with mini-batches and `HAVING`, the first attempt wrote ten rows and

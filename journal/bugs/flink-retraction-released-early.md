@@ -1,5 +1,7 @@
 # The Flink sink deleted a row whose update was still to come
 
+The [redesign of the sink](../decisions/flink-retractions.md) has replaced the code and tests below, and closed what they left open.
+
 **Found by.** A model that tested the connectors and wrote none of the code.
 
 **Symptom.** `flink_join_update_loses_rows`: one update of a join's input that matched 120,000 rows erased an omitted

@@ -1,5 +1,7 @@
 # A skipped row cancelled the delete before it
 
+The [redesign of the sink](../decisions/flink-retractions.md) has replaced the code and tests below, and closed what they left open.
+
 **Found by.** A lead from a model that read the sink, reproduced by the model that fixed it.
 
 **Symptom.** With `sink.skip-rejected-rows`, a changelog deleted a row and then inserted its key with 999 for an `int8`

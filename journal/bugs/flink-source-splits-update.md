@@ -1,4 +1,6 @@
-# An aligned checkpoint splits an update that a source emits as two records (open)
+# An aligned checkpoint splits an update that a source emits as two records
+
+The [redesign of the sink](../decisions/flink-retractions.md) has replaced the code and tests below, and closed what they left open.
 
 Found by a model that reviewed the Flink sink and wrote none of the code, with `flink_source_splits_update`.
 

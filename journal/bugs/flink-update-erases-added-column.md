@@ -1,5 +1,7 @@
 # A running Flink job erased a column that was added after its start
 
+The [redesign of the sink](../decisions/flink-retractions.md) has replaced the code and tests below, and closed what they left open.
+
 **Found by.** A model that tested the clients and wrote none of the code. The model that fixed it found the idle case.
 
 **Symptom.** An outer join wrote all columns of a table. A column was added and filled while it ran, and 70 of 100 rows

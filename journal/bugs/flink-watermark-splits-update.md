@@ -1,5 +1,7 @@
 # A watermark or a savepoint separated the two records of a Flink update
 
+The [redesign of the sink](../decisions/flink-retractions.md) has replaced the code and tests below, and closed what they left open.
+
 **Found by.** Models that read the sink and Flink's operators while fixing it.
 
 **Symptom.** With aligned checkpoints, an update erased an omitted column behind an event-time temporal join, and behind

@@ -15,3 +15,16 @@ The URL's `timeZone=UTC` does not repair columns with a zone.
 without that option still gets shifted times; this needs a fix in the driver.
 
 **Test.** `knownIssueTimestampsShiftOutsideUtc` in `JdbcDriverTest` expects the shift, and fails once the driver is fixed.
+
+## The later fix
+
+The claim that the server cannot refuse it was wrong: the driver sends unknown connection properties as headers, so a correct client
+can say so. The server now refuses this driver's timestamps and times, also nested ones, unless the URL has `jvm-time-zone=UTC`.
+
+With the real driver in New York and Tokyo, the time 12:00 was read as 07:00 and 21:00. Dates were right in both directions,
+contrary to the first guess, so they are not refused. `getTimestamp` of a `VARCHAR` was right too, but sending all timestamps as text
+would silently change the types that tools see.
+
+**Tests.** `timesAreRefusedUnlessUtcIsDeclared`, `timestampsAreExactInUtc` and `datesAndTextAreExactOutsideUtc` replace the expected failure.
+
+**Cost.** Every existing URL needs the property to use timestamps. The server cannot detect a false declaration.

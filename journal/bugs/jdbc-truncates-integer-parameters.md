@@ -34,3 +34,15 @@ a refusal would stop programs that use the matching setter. This needs a fix in 
 
 **Cost.** "A parameter has its column's type" and "a query gets the right rows" contradict each other with this driver, and
 the rows win: `ParameterMetaData` shows `DOUBLE`. A `BigDecimal` with more digits than a double has is still rounded.
+
+## The later fix for 64 bits
+
+A refusal is better than wrong rows, so a parameter that takes its type from a 64-bit column is announced as `DOUBLE` too. A magnitude
+from 2^53 to 2^64 is refused. `CAST(? AS BIGINT)`, `LIMIT ?` and the property `bigint-parameters=true` keep the integer type, and so
+the driver's conversion. The property is for tools that generate their SQL and have large keys.
+
+**No fix for a long `BigDecimal`.** By the table above, only integer and floating-point types accept `setLong`. With either,
+2.00000000000000000001 and 2 send the same bytes, and need different rows.
+
+**Tests.** `integerColumnIsComparedWithExactNumber` and `longAboveThePrecisionOfDoubleIsExactOrRefused`;
+`knownIssueBigDecimalIsRoundedToDouble` is the remaining expected failure.

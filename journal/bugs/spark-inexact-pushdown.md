@@ -21,3 +21,7 @@ and a timestamp in 2027; the timestamp in 1500 is still compared with Spark's re
 **Cost.** An aggregation with such a sum transfers its columns to Spark. The promise that the servers evaluate every
 `sum` contradicts the right result of `try_sum`, because the connector cannot tell them apart. A narrower column
 overflows only beyond 2^32 rows, where `try_sum` still differs.
+
+**Later.** Spark casts the servers' exact sum to `BIGINT`. Without the ANSI mode that cast wraps around, so no integer sum is pushed down
+there (`integerSumIsNotPushedDownWithoutAnsiMode`). In the default mode it fails the query, which is no wrong answer. Both follow from
+`addCastIfNeeded` in Spark's source; no table of 2^32 rows was summed.

@@ -64,3 +64,16 @@ A model that tested the clients suspected that two deployments with one fixed jo
 processes wrote 1,000 rows each, with `sink.skip-rejected-rows`. Without restarts the earlier job failed with
 "is superseded" after 200 rows. With restarts, or with different IDs, all 2,000 rows arrived. The refusal fails the whole
 write, so it is never skipped and no checkpoint passes it.
+
+## Writer names and speculation
+
+A successor can tell the tablet if the user names the writer. The name's hash is then the job ID, and each job is a new scheduler of it,
+ordered by its start timestamp. The tablets needed no change. It cannot be the default, because concurrent jobs on one table would fail
+each other.
+
+Fencing between speculative attempts is unsound, since the lower one may succeed while the higher one is paused. Spark's commit coordinator
+does not help either, because rows are written before the commit. So `spark.speculation` is refused unless the write has a name or a
+version column, and all of its attempts have the number 0.
+
+Tests: `NyalaSinkTest.laterJobFencesOnlyTheWriterWithItsName`, `NyalaDataSourceTest.laterJobFencesTheWriterWithItsName` and
+`speculationNeedsWriterNameOrVersionColumn`.
