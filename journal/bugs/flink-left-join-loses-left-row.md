@@ -32,8 +32,8 @@ checkpoint could separate from its new row. The change fails jobs that work, so 
 - Refusing outer joins once the operators are visible: that fails those whose right rows are never deleted, which are correct.
 - Writing the row in the sink: the delete of a left row reaches it as the same `-D(1, 2)`.
 
-**Workaround.** A filter on a non-key column of the right input makes the planner keep `UPDATE_BEFORE`. It is in
-[the manual](../../docs/flink.md#outer-joins). The mirrored `RIGHT JOIN` loses the row too, and the filter corrects it. A
+**Workaround.** A filter on a non-key column of the right input makes the planner keep `UPDATE_BEFORE`. It was in
+the manual. The mirrored `RIGHT JOIN` loses the row too, and the filter corrects it. A
 `FULL JOIN` with `COALESCE` of the keys and `ON CONFLICT DO DEDUPLICATE` was right without a filter.
 
 **Tests.** `NyalaSinkTest.knownIssueLeftJoinLosesLeftRow`, an expected failure, and `leftJoinWithFilteredRightInputKeepsLeftRow`.
