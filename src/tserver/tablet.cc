@@ -6,21 +6,14 @@
 #include "absl/strings/str_cat.h"
 #include "base/check.h"
 #include "base/coding.h"
-#include "schema/row.h"
-#include "schema/write_batch.h"
 #include "storage/pod_buffer.h"
 #include "tserver/server_context.h"
 #include "tserver/tablet_errors.h"
+#include "tserver/tablet_state.h"
+#include "tserver/write/logged_rows.h"
 
 namespace nyala::tserver {
 namespace {
-
-constexpr uint8_t kEmbeddedTableFormatVersion = 1;
-constexpr uint8_t kSnapshotFormatVersion = 2;
-// Attempt records follow the retry records. A tablet has them only from kFencingFeatureLevel.
-constexpr uint8_t kAttemptRecordsFormatVersion = 3;
-// Likewise, and the highest dropped tablet ID follows the attempt records.
-constexpr uint8_t kDropRecordFormatVersion = 4;
 
 // A snapshot's state continues with the retry records, and ends with the store's state.
 std::string EncodeStateHeader(const schema::KeyRange& partition, bool is_sealed,
@@ -30,37 +23,6 @@ std::string EncodeStateHeader(const schema::KeyRange& partition, bool is_sealed,
   AppendLengthPrefixed(state, partition.lower);
   AppendLengthPrefixed(state, partition.upper);
   return state;
-}
-
-struct DecodedState {
-  bool is_sealed = false;
-  std::optional<std::string_view> embedded_table;
-  schema::KeyRange partition;
-  TabletId max_dropped_tablet_id;
-  std::string_view store_state;
-};
-
-// Returns nullopt if `state` is malformed, or has an unknown format version.
-std::optional<DecodedState> DecodeState(std::string_view state, RetryRecords& retry_records,
-                                        AttemptRecords& attempt_records) {
-  ByteReader reader(state);
-  const uint64_t format_version = reader.ReadVarint();
-  if (format_version < kEmbeddedTableFormatVersion || format_version > kDropRecordFormatVersion) {
-    return std::nullopt;
-  }
-  DecodedState decoded{.is_sealed = reader.ReadVarint() != 0};
-  if (format_version == kEmbeddedTableFormatVersion) {
-    decoded.embedded_table = reader.ReadLengthPrefixed();
-  }
-  decoded.partition.lower = reader.ReadLengthPrefixed();
-  decoded.partition.upper = reader.ReadLengthPrefixed();
-  retry_records.ReadFrom(reader);
-  if (format_version >= kAttemptRecordsFormatVersion) attempt_records.ReadFrom(reader);
-  if (format_version >= kDropRecordFormatVersion) {
-    decoded.max_dropped_tablet_id = TabletId(reader.ReadVarint());
-  }
-  decoded.store_state = reader.remaining();
-  return reader.ok() ? std::optional(std::move(decoded)) : std::nullopt;
 }
 
 }  // namespace
@@ -75,20 +37,16 @@ absl::StatusOr<std::unique_ptr<Tablet>> Tablet::Restore(ServerContext& context,
                                                         replication::Replica& replica,
                                                         replication::Snapshot snapshot) {
   std::unique_ptr<Tablet> tablet(new Tablet(context, replica));
-  std::optional<DecodedState> state =
-      DecodeState(snapshot.state, tablet->retry_records_, tablet->attempt_records_);
-  if (state && state->embedded_table) {
-    snapshot.common_state =
-        std::make_shared<const replication::CommonState>(std::string(*state->embedded_table));
-  }
-  if (!state || !snapshot.common_state) {
+  std::optional<TabletState> state =
+      DecodeTabletState(snapshot, tablet->retry_records_, tablet->attempt_records_);
+  if (!state || !state->table) {
     return absl::DataLossError(absl::StrCat("the snapshot of tablet ", tablet->id_.value(),
                                             " is malformed or has an unknown format version"));
   }
   tablet->is_sealed_ = state->is_sealed;
   tablet->partition_ = std::move(state->partition);
   tablet->max_dropped_tablet_id_ = state->max_dropped_tablet_id;
-  NYALA_ASSIGN_OR_RETURN(tablet->table_, context.tables.InternTable(snapshot.common_state));
+  NYALA_ASSIGN_OR_RETURN(tablet->table_, context.tables.InternTable(state->table));
   const storage::TabletStoreOptions options{
       tablet->table_->table_id(), tablet->table_->GetHistoryRetention(), /*may_lag=*/true};
   NYALA_ASSIGN_OR_RETURN(tablet->store_,
@@ -170,25 +128,10 @@ absl::Status Tablet::ApplyAlteration(const TabletCommand& command) {
 }
 
 absl::StatusOr<int64_t> Tablet::StageRows(const TabletCommand& command, Timestamp timestamp) {
-  const schema::Schema& current_schema = schema();
-  if (command.schema_version != current_schema.version()) {
-    return absl::DataLossError(absl::StrCat("the write has schema version ", command.schema_version,
-                                            " instead of ", current_schema.version()));
-  }
-  schema::WriteBatchReader reader(current_schema, command.body);
-  int64_t row_count = 0;
-  for (schema::WriteRow row; reader.ReadRow(row); ++row_count) {
-    if (row.operation == schema::Operation::kDelete) {
-      store_->StageRow(timestamp, row.key, std::nullopt);
-    } else if (row.operation == schema::Operation::kUpsert && row.presence.empty() &&
-               schema::HasValidLayout(current_schema, row.value)) {
-      store_->StageRow(timestamp, row.key, row.value);
-    } else {
-      return absl::DataLossError(absl::StrCat("row ", row_count, " of the write is malformed"));
-    }
-  }
-  if (!reader.ok()) return absl::DataLossError("the write batch is malformed");
-  return row_count;
+  const auto stage_row = [&](std::string_view key, std::optional<std::string_view> value) {
+    store_->StageRow(timestamp, key, value);
+  };
+  return VisitLoggedRows(schema(), command, stage_row);
 }
 
 void Tablet::FinishWrite(LogIndex index, Timestamp timestamp, const WriteIdentity& identity,
@@ -245,7 +188,7 @@ Tablet::ReconstructionTask Tablet::PrepareReconstruction(
   for (const replication::Snapshot& snapshot : snapshots) {
     RetryRecords retry_records(context_.writers);
     AttemptRecords attempt_records;
-    const auto state = DecodeState(snapshot.state, retry_records, attempt_records);
+    const auto state = DecodeTabletState(snapshot, retry_records, attempt_records);
     if (!state) return [] { return absl::DataLossError("a snapshot is malformed"); };
     store_snapshots.push_back({std::string(state->store_state), snapshot.extents});
   }
