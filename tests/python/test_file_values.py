@@ -15,6 +15,7 @@ import nyala
 from nyala.files.formatting import format_as_text
 from nyala.files.importing import infer_schema, open_sources
 from nyala.files.partitions import list_data_files
+from nyala.files.parquet_batches import read_batches
 from nyala.files.source import GENERATED_KEY, ReadOptions
 
 SPARK_VERSION = {"org.apache.spark.version": "4.3.0"}
@@ -287,3 +288,21 @@ def test_repeated_long_values_are_decoded_in_small_batches(tmp_path, monkeypatch
     write_parquet(tmp_path, [each and [each] for each in texts] if is_nested else texts)
     row_counts = [len(chunk.batch) for chunk in read_chunks(tmp_path)]
     assert sum(row_counts) == len(texts) and max(row_counts) < 220
+
+
+@pytest.mark.parametrize("layout", ["shared_prefixes", "late_shared_prefixes", "late_long_lists"])
+def test_memory_is_bounded_where_the_footer_hides_the_decoded_size(tmp_path, layout):
+    indexes = [0] * (0 if layout == "shared_prefixes" else 200_000) + [1] * 10_000
+    if layout == "late_long_lists":
+        values, options = pa.array([[], [7] * 2000]), {}
+    else:
+        values = pa.array(["", "x" * 16_000])
+        options = {"use_dictionary": False, "column_encoding": {"value": "DELTA_BYTE_ARRAY"}}
+    table = pa.table({"id": range(len(indexes)), "value": values.take(indexes)})
+    pq.write_table(table, tmp_path / "a.parquet", **options)
+    initial_bytes, row_count = pa.total_allocated_bytes(), 0
+    for (batch,) in read_batches(tmp_path / "a.parquet", ["id", "value"], []):
+        assert pa.total_allocated_bytes() - initial_bytes < 64 << 20
+        assert pa.table(batch).equals(table.slice(row_count, len(batch)))
+        row_count += len(batch)
+    assert row_count == len(table)

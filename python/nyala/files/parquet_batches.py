@@ -10,10 +10,13 @@ import pyarrow.parquet
 
 from nyala.errors import InvalidArgument
 from nyala.files.batches import combine_batches
+from nyala.files.parquet_leaves import list_leaf_fields
 from nyala.files.source import CHUNK_BYTES
 
 MAX_BATCH_ROW_COUNT = 65536
 MAX_DECODED_BYTES = 64 << 20
+# For columns whose decoded size the footer does not bound.
+MAX_ADAPTIVE_ROW_COUNT = 512
 
 
 def open_parquet_file(
@@ -71,7 +74,52 @@ def _read_columns(
     path: Path, names: list[str], batch_row_count: int, int96_unit: str = "us"
 ) -> Iterator[pa.RecordBatch]:
     with open_parquet_file(path, int96_unit) as file:
-        yield from file.iter_batches(batch_row_count, columns=names)
+        if _has_unpredictable_size(file, names) and not _has_arrow_dictionary(file, names):
+            yield from _read_adaptively(file, names, batch_row_count)
+        else:
+            yield from file.iter_batches(batch_row_count, columns=names)
+
+
+def _has_unpredictable_size(file: pyarrow.parquet.ParquetFile, names: list[str]) -> bool:
+    """A list may have any length, and a DELTA_BYTE_ARRAY value repeats a prefix of any length."""
+    groups = list(map(file.metadata.row_group, range(file.num_row_groups)))
+    return any(
+        file.schema.column(index).max_repetition_level
+        or any("DELTA_BYTE_ARRAY" in group.column(index).encodings for group in groups)
+        for index, column_path in enumerate(file.reader.column_paths)
+        if column_path[0] in names
+    )
+
+
+def _has_arrow_dictionary(file: pyarrow.parquet.ParquetFile, names: list[str]) -> bool:
+    """pyarrow copies the whole dictionary in each read, so small reads take quadratic time."""
+    fields = (field for field in file.schema_arrow if field.name in names)
+    return any(
+        pa.types.is_dictionary(leaf.type) for field in fields for leaf in list_leaf_fields(field)
+    )
+
+
+def _read_adaptively(
+    file: pyarrow.parquet.ParquetFile, names: list[str], batch_row_count: int
+) -> Iterator[pa.RecordBatch]:
+    """Assembles each batch from small reads, each sized by the decoded bytes of the one before."""
+    parts: list[pa.RecordBatch] = []
+    byte_count = row_count = 0
+    for part in file.iter_batches(1, columns=names, use_threads=False):
+        part_bytes = part.get_total_buffer_size()
+        if parts and (
+            byte_count + part_bytes > CHUNK_BYTES or row_count + len(part) > batch_row_count
+        ):
+            yield pa.concat_batches(parts)
+            parts, byte_count, row_count = [], 0, 0
+        parts.append(part)
+        byte_count, row_count = byte_count + part_bytes, row_count + len(part)
+        fitting_row_count = len(part) * CHUNK_BYTES // (part_bytes + 1) + 1
+        file.reader.set_batch_size(
+            min(2 * len(part), fitting_row_count, MAX_ADAPTIVE_ROW_COUNT, batch_row_count)
+        )
+    if parts:
+        yield pa.concat_batches(parts)
 
 
 def _choose_batch_row_count(path: Path, names: list[str]) -> int:
