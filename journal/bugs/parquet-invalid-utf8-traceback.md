@@ -11,4 +11,4 @@ validation of those columns.
 
 **Test.** `test_parquet_string_with_invalid_utf8_rejects_only_its_row`.
 
-**Open.** A model that tested this fix found that it misses `large_string` and `string_view`. That test has an expected failure for the first.
+**Review.** A model that tested this fix found that it missed `large_string` and `string_view`. It now covers every text type.
