@@ -93,6 +93,7 @@ proto::GetActivityResponse MergeActivity(std::span<const proto::GetActivityRespo
     total.set_written_rows_per_second(total.written_rows_per_second() +
                                       report.written_rows_per_second());
     AddTraffic(report.traffic(), *total.mutable_traffic());
+    AddTraffic(report.tablet_traffic(), *total.mutable_tablet_traffic());
     total.mutable_scans()->MergeFrom(report.scans());
     total.mutable_clients()->MergeFrom(report.clients());
   }

@@ -95,11 +95,14 @@ proto::GetClusterStatusResponse AdminService::DescribeCluster() const {
   response.set_feature_level(context_.catalog.feature_level());
   response.set_wall_time_seconds(Duration(context_.runtime.clock.GetWallTimeNanos()) / 1s);
   response.set_moving_count(repair_planner_.CountTablets(TabletCondition::kMoveQueued) +
-                            repair_planner_.CountTablets(TabletCondition::kMoving));
+                            repair_planner_.CountTablets(TabletCondition::kMoving) +
+                            repair_planner_.CountTablets(TabletCondition::kChangingLeader) +
+                            replica_balancer_.EstimateUnplannedMoveCount());
   response.set_tablet_count(context_.catalog.tablets().size());
   response.set_under_replicated_count(repair_planner_.under_replicated_count());
   response.set_unavailable_count(repair_planner_.CountUnavailableTablets());
-  response.set_pending_change_count(repair_planner_.CountChangingTablets());
+  response.set_pending_change_count(repair_planner_.CountChangingTablets() +
+                                    repair_planner_.CountTablets(TabletCondition::kChangingLeader));
   return response;
 }
 

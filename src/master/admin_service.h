@@ -5,7 +5,7 @@
 #include "master/ddl/operation_driver.h"
 #include "master/ddl/range_roller.h"
 #include "master/master_context.h"
-#include "master/placement/repair_planner.h"
+#include "master/placement/replica_manager.h"
 #include "rpc/rpc_server.h"
 
 namespace nyala::master {
@@ -14,12 +14,13 @@ class AdminService {
  public:
   AdminService(MasterContext& context, const OperationDriver& operation_driver,
                const RangeRoller& range_roller, CatalogWriter& catalog_writer,
-               const RepairPlanner& repair_planner, LogIndex& decision_index)
+               const ReplicaManager& replica_manager, LogIndex& decision_index)
       : context_(context),
         operation_driver_(operation_driver),
         range_roller_(range_roller),
         catalog_writer_(catalog_writer),
-        repair_planner_(repair_planner),
+        repair_planner_(replica_manager.repair_planner()),
+        replica_balancer_(replica_manager.replica_balancer()),
         decision_index_(decision_index) {}
 
   proto::GetClusterStatusResponse DescribeCluster() const;
@@ -46,6 +47,7 @@ class AdminService {
   const RangeRoller& range_roller_;
   CatalogWriter& catalog_writer_;
   const RepairPlanner& repair_planner_;
+  const ReplicaBalancer& replica_balancer_;
   Duration next_drain_check_time_{};
   LogIndex& decision_index_;  // See Leader.
   CallbackGuard guard_;

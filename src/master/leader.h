@@ -29,7 +29,7 @@ struct Leader {
         upgrade_service(context),
         tablet_recovery(context, replica_manager.repair_planner()),
         admin_service(context, operation_driver, ddl_service.range_roller(), catalog_writer,
-                      replica_manager.repair_planner(), decision_index) {}
+                      replica_manager, decision_index) {}
 
   // Each component does a bounded amount of work, and requests another step if it has more.
   void RunStep(const ClusterChanges& changes) {

@@ -420,7 +420,9 @@ void RegisterReadService(ServerContext& context, rpc::RpcServer& rpc_server) {
         const uint64_t byte_count =
             request.reads_size() * kBytesPerTablet + CountKeys(request) * kBytesPerKey;
         if (!AdmitCall(context, budgets->calls, byte_count, *call)) return;
-        context.activity->TrackRequest(RequestKind::kGet, *call, request.reads());
+        if (request.confirmation() != proto::GetRequest::TERM_ONLY) {
+          context.activity->TrackRequest(RequestKind::kGet, *call, request.reads());
+        }
         ObserveHeader(context, request.header());
         const uint32_t caller_id = call->caller_id();
         std::make_shared<GetCall>(context, *budgets, caller_id, std::move(request), std::move(call))

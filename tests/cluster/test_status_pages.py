@@ -3,20 +3,22 @@
 import os
 import re
 import time
-from datetime import date
+from datetime import date, timedelta
 
 import pyarrow as pa
 import pytest
 from selenium.webdriver.common.by import By
 
+from nyala import RollingRanges
 from nyala.certificates import create_authority, issue_certificate
 from support.browser import get_text, get_texts, import_certificates, open_browser, set_viewport
 from support.load import wait_until, wait_until_healthy
-from support.pages import find_leader_master, read_document
+from support.pages import find_leader_master, read_document, read_metrics
 from support.tables import SIMPLE_SCHEMA
 
 MARKUP_NAME = "</script><img src=x onerror=alert(1)> {{document}} \"a\" & 'b' `c`"
 LONG_NAME = "W" * 250
+EMPTY_TABLET_BYTES = 32 << 10  # As the progress of copies counts it.
 
 
 @pytest.fixture(scope="module")
@@ -166,6 +168,120 @@ def test_blocked_repair_and_unavailable_table_are_named(browser, start_cluster):
     assert len(get_texts(browser, "#tablets td.unavailable")) == 8
 
 
+def test_open_page_stays_readable_through_an_outage(browser, start_cluster):
+    cluster = start_cluster(tserver_count=3)
+    client = cluster.connect()
+    client.create_table("events", SIMPLE_SCHEMA, ["id"], hash_buckets=8).insert([{"id": 1}])
+    leader = find_leader_master(cluster)
+    browser.get(f"http://{leader.http_address}/servers")
+    search_for(browser, "events")
+    follow_link(browser, "events")
+    wait_until(lambda: re.search(r"estimated\s+1\s+In data", get_text(browser, "#usage")))
+
+    cluster.kill("tserver-0")
+    cluster.kill("tserver-1")
+    wait_until(lambda: get_text(browser, "h1 + p") == "8 unavailable")
+    wait_for_text(browser, "#usage", "partial")
+    wait_for_text(browser, "main", "no leader answered: 8")
+    age_text = get_text(browser, "#age")
+    wait_until(lambda: get_text(browser, "#age") != age_text)
+    findings = read_document(leader.http_address)["health"]["findings"]
+    next_steps = [finding["next_step"].replace("`", "") for finding in findings]
+    assert "nyala cluster recover" in next_steps[0]
+    assert get_texts(browser, "#health small")[0] == next_steps[0]
+
+    table_url = browser.current_url
+    cluster.kill(leader.name)
+    wait_until(lambda: len(get_texts(browser, "#health.stale a[href]")) == 2)
+    address = get_texts(browser, "#health.stale a")[0]
+    follow_link(browser, address)
+    http_address = cluster.find_process(address).http_address
+    assert browser.current_url == table_url.replace(leader.http_address, http_address)
+    for name in ("tserver-0", "tserver-1", leader.name):
+        cluster.restart(name)
+    wait_for_text(browser, "#health.healthy", "Healthy")
+    wait_until(lambda: re.search(r"estimated\s+1\s+In data", get_text(browser, "#usage")))
+    assert not get_texts(browser, "#health small")
+
+
+def test_follower_shows_the_verdict(browser, start_cluster):
+    cluster = start_cluster(tserver_count=3)
+    cluster.connect().create_table("events", SIMPLE_SCHEMA, ["id"], hash_buckets=8)
+    leader = find_leader_master(cluster)
+    follower = next(each for each in cluster.list_processes("master") if each != leader)
+    browser.get(f"http://{follower.http_address}/")
+    cluster.kill("tserver-0")
+    wait_for_text(browser, "#health.degraded", "8 tablets are under-replicated")
+    cluster.kill("tserver-1")
+    cluster.kill("tserver-2")
+    wait_for_text(browser, "#health.unavailable", "8 tablets are unavailable")
+
+
+def test_rebalancing_shows_all_remaining_moves_and_no_outage(start_cluster):
+    cluster = start_cluster(master_count=1, tserver_count=3)
+    client = cluster.connect()
+    client.create_table("events", SIMPLE_SCHEMA, ["id"], hash_buckets=1000)
+    wait_until_healthy(client)
+    address = find_leader_master(cluster).http_address
+    cluster.add_tservers(1)
+    states, progress_samples = set(), []
+
+    def record_sample():
+        document = read_document(address)
+        moved_count = min(server["replica_count"] for server in document["servers"]["items"])
+        if 0 < moved_count < 650:
+            states.add(document["health"]["state"])
+            progress_samples.append(document["progress"] or {})
+        return 650 <= moved_count < 1000
+
+    wait_until(record_sample)
+    assert states == {"rebalancing"}
+    max_remaining_bytes = max(max(each.get("samples", [0])) for each in progress_samples)
+    assert max_remaining_bytes > 300 * EMPTY_TABLET_BYTES
+    assert all(each.get("remaining_bytes") != 0 for each in progress_samples)
+    wait_until(lambda: read_document(address)["progress"]["state"] == "Finished")
+    wait_until(lambda: read_document(address)["health"]["state"] == "healthy")
+
+
+def test_get_counts_once_and_only_for_its_tablet(shared_cluster, client, table_name):
+    table = client.create_table(table_name, SIMPLE_SCHEMA, ["id"], hash_buckets=2)
+    for _ in range(500):
+        table.get({"id": 1})
+    address = find_leader_master(shared_cluster).http_address
+    document = read_document(address, "/table", id=table.description.table_id)
+    rates = [
+        read_document(address, "/tablet", id=tablet["id"])["activity"]["gets_per_second"]
+        for tablet in document["tablets"]["items"]
+    ]
+    assert min(rates) == 0 < max(rates)
+    request_count = sum(
+        value
+        for process in shared_cluster.list_processes("tserver")
+        for name, value in read_metrics(process.http_address).items()
+        if name.startswith("table_requests_total") and f'"{table_name}",method="get"' in name
+    )
+    assert 500 <= request_count < 600
+
+
+def test_table_page_shows_the_whole_definition(browser, home_url, client, table_name):
+    client.create_table(
+        table_name,
+        pa.schema({"id": pa.int64(), "day": pa.date32(), "revision": pa.int64()}),
+        ["id", "day"],
+        version_column="revision",
+        hash_columns=["id"],
+        hash_buckets=2,
+        range_columns=["day"],
+        ranges=[(date(2999, 1, 1), date(2999, 1, 2), 5), (date(2999, 1, 2), date(2999, 1, 3))],
+        rolling_ranges=RollingRanges(timedelta(days=1), timedelta(days=30), 2),
+    )
+    browser.get(f"{home_url}tables?q={table_name}")
+    follow_link(browser, table_name)
+    details = " ".join(get_text(browser, "#details").split())
+    assert "Version column revision" in details and "every 1 d, 2 ahead, kept for 30 d" in details
+    assert "2999-01-01\t2999-01-02\t1\t5" in get_text(browser, "#ranges")
+
+
 def test_time_left_follows_the_bytes_of_unfinished_copies(start_cluster):
     """The copy rate sets the duration, and all copies end together."""
     cluster = start_cluster(master_count=1, tserver_count=3, repair_delay="2s", copy_rate="1MiB")
@@ -221,4 +337,5 @@ def test_many_servers_are_paged_and_searched(browser, start_cluster):
         addresses += get_texts(browser, "#servers a")
     assert sorted(addresses) == sorted(each.address for each in cluster.list_processes("tserver"))
     search_for(browser, "Location-2")
+    follow_link(browser, f"All {server_count // 3} servers")
     assert f"of {server_count // 3}" in get_text(browser, ".pager")

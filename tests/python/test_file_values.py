@@ -14,8 +14,8 @@ import pytest
 import nyala
 from nyala.files.formatting import format_as_text
 from nyala.files.importing import infer_schema, open_sources
-from nyala.files.partitions import list_data_files
 from nyala.files.parquet_batches import read_batches
+from nyala.files.partitions import list_data_files
 from nyala.files.source import GENERATED_KEY, ReadOptions
 
 SPARK_VERSION = {"org.apache.spark.version": "4.3.0"}

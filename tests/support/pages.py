@@ -2,6 +2,7 @@
 
 import json
 import urllib.error
+import urllib.parse
 import urllib.request
 
 from support.load import wait_until
@@ -39,9 +40,10 @@ def wait_for_witnesses(cluster):
     wait_until(lambda: all(map(has_all_witnesses, processes)))
 
 
-def read_document(address, path="/"):
+def read_document(address, path="/", **parameters):
     """Returns the data of a master's page."""
-    return json.loads(fetch_page(address, f"{path}?format=json")[1])
+    query = urllib.parse.urlencode({"format": "json", **parameters})
+    return json.loads(fetch_page(address, f"{path}?{query}")[1])
 
 
 def find_leader_master(cluster):

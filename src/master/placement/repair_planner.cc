@@ -53,6 +53,8 @@ const char* DescribeCondition(TabletCondition condition) {
       return "move queued";
     case TabletCondition::kMoving:
       return "move in progress";
+    case TabletCondition::kChangingLeader:
+      return "leader change in progress";
   }
   return "";
 }
@@ -76,6 +78,11 @@ void RepairPlanner::NoteRefusal(TabletId tablet_id) {
 }
 
 std::vector<Replacement> RepairPlanner::PlanReplacements() {
+  while (!leader_change_deadlines_.empty() &&
+         leader_change_deadlines_.front().first <= view_.running_time()) {
+    worklist_.AddTablet(leader_change_deadlines_.front().second);
+    leader_change_deadlines_.pop_front();
+  }
   if (repair_queue_.empty()) QueueRetries();
   if (!IsRepairActive()) repair_window_ = options_.initial_repair_window * GetClusterSizeFactor();
   if (repair_queue_.empty())
@@ -219,6 +226,9 @@ RepairPlanner::Diagnosis RepairPlanner::DiagnoseTablet(TabletId tablet_id,
   if (!view_.FindLiveLeader(tablet_id)) {
     diagnosis.condition =
         diagnosis.spare_voter_count < 0 ? TabletCondition::kNoMajority : TabletCondition::kNoLeader;
+    if (diagnosis.spare_voter_count >= 0 && IsChangingLeader(tablet_id)) {
+      diagnosis.condition = TabletCondition::kChangingLeader;
+    }
   } else if (!has_intact_voter && view_.FindServer(view_.FindLiveLeader(tablet_id))
                                       ->corrupt_tablet_ids.contains(tablet_id)) {
     diagnosis.condition = TabletCondition::kNoIntactReplica;
@@ -250,6 +260,19 @@ RepairPlanner::Diagnosis RepairPlanner::DiagnoseTablet(TabletId tablet_id,
     diagnosis.needs_replacement = false;
   }
   return diagnosis;
+}
+
+// A transfer of leadership takes milliseconds, but its two servers report it in separate
+// heartbeats.
+bool RepairPlanner::IsChangingLeader(TabletId tablet_id) const {
+  const TabletLeader leader = view_.GetLeader(tablet_id);
+  const bool has_stepped_down = !leader.server_id && leader.term != Term();
+  const auto entry = problems_.find(tablet_id);
+  if (!has_stepped_down || entry == problems_.end()) return has_stepped_down;
+  const TabletProblem& problem = entry->second;
+  return problem.condition == TabletCondition::kChangingLeader
+             ? view_.running_time() < problem.leader_change_deadline
+             : !problem.IsUnavailable();
 }
 
 RepairPlanner::Diagnosis RepairPlanner::InspectTablet(TabletId tablet_id) {
@@ -285,6 +308,11 @@ void RepairPlanner::RecordDiagnosis(TabletId tablet_id, const Diagnosis& diagnos
   }
   if (!diagnosis.condition) return;
   TabletProblem& problem = problems_[tablet_id];
+  if (diagnosis.condition == TabletCondition::kChangingLeader &&
+      problem.condition != TabletCondition::kChangingLeader) {
+    problem.leader_change_deadline = view_.running_time() + view_.GetLivenessTimeout();
+    leader_change_deadlines_.emplace_back(problem.leader_change_deadline, tablet_id);
+  }
   problem.condition = *diagnosis.condition;
   problem.is_under_replicated = diagnosis.is_under_replicated;
   problem.table_id = diagnosis.table_id;
@@ -300,6 +328,7 @@ void RepairPlanner::CountProblem(TabletId tablet_id, const TabletProblem& proble
   if (problem.is_under_replicated) {
     under_replicated_count_ += delta;
     counts.under_replicated_count += delta;
+    if (!problem.IsUnavailable()) counts.degraded_count += delta;
   }
   if (problem.IsUnavailable()) counts.unavailable_count += delta;
   if (counts.under_replicated_count + counts.unavailable_count == 0)

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <optional>
 #include <string>
 #include <tuple>
@@ -34,9 +35,11 @@ enum class TabletCondition : uint8_t {
   kRepairing,
   kMoveQueued,
   kMoving,
+  kChangingLeader,
 };
 
-inline constexpr size_t kTabletConditionCount = static_cast<size_t>(TabletCondition::kMoving) + 1;
+inline constexpr size_t kTabletConditionCount =
+    static_cast<size_t>(TabletCondition::kChangingLeader) + 1;
 
 const char* DescribeCondition(TabletCondition condition);
 
@@ -49,12 +52,14 @@ struct TabletProblem {
   TabletCondition condition = TabletCondition::kNoLeader;
   bool is_under_replicated = false;
   TableId table_id;
-  ServerId last_target_id;  // Avoided if the tablet needs another target.
+  ServerId last_target_id;            // Avoided if the tablet needs another target.
+  Duration leader_change_deadline{};  // When kChangingLeader becomes kNoLeader.
 };
 
 struct ProblemCounts {
   int64_t under_replicated_count = 0;
   int64_t unavailable_count = 0;
+  int64_t degraded_count = 0;  // Under-replicated, but available.
 };
 
 class RepairPlanner {
@@ -111,6 +116,7 @@ class RepairPlanner {
   };
 
   Diagnosis DiagnoseTablet(TabletId tablet_id, const Tablet& tablet) const;
+  bool IsChangingLeader(TabletId tablet_id) const;
   Diagnosis InspectTablet(TabletId tablet_id);
   void QueueTablet(TabletId tablet_id);
   void RecordDiagnosis(TabletId tablet_id, const Diagnosis& diagnosis);
@@ -140,6 +146,7 @@ class RepairPlanner {
   std::vector<LeadershipTransfer> transfers_;
   TabletId retry_cursor_;
   Duration next_retry_time_{};
+  std::deque<std::pair<Duration, TabletId>> leader_change_deadlines_;
 
   // The number of repairs that may be in progress. As in TCP's slow start, it grows by one with
   // each finished repair while others wait, and is halved when commands are lost.

@@ -1,6 +1,8 @@
 #include "master/placement/replica_balancer.h"
 
 #include <algorithm>
+#include <map>
+#include <string_view>
 
 #include "absl/container/flat_hash_set.h"
 #include "master/placement/placement.h"
@@ -10,6 +12,18 @@ namespace {
 
 // After this many moves in a row that exceed the peer bound, a better one is unlikely to exist.
 constexpr size_t kMaxDeferredMoveCount = 1024;
+
+// How many replicas the servers below the mean of `replica_counts` need to come within tolerance.
+size_t SumDeficits(const std::vector<int32_t>& replica_counts) {
+  int64_t total_count = 0;
+  for (const int32_t count : replica_counts) total_count += count;
+  const auto mean_count =
+      static_cast<int32_t>(total_count / std::max<int64_t>(std::ssize(replica_counts), 1));
+  const int32_t target_count = mean_count - GetTotalTolerance(mean_count) / 2;
+  size_t deficit = 0;
+  for (const int32_t count : replica_counts) deficit += std::max(target_count - count, 0);
+  return deficit;
+}
 
 }  // namespace
 
@@ -36,6 +50,7 @@ std::vector<Replacement> ReplicaBalancer::PlanMoves() {
   if (!survey_ && !sampler_) {
     survey_.emplace(catalog_, view_, random_);
     needs_round_ = !pending_.empty();
+    had_running_moves_ = !pending_.empty() || view_.HasLearners();
     is_stalled_ = !std::exchange(has_round_moved_, false);
   }
   if (survey_) {
@@ -46,10 +61,29 @@ std::vector<Replacement> ReplicaBalancer::PlanMoves() {
   std::vector<Replacement> moves;
   if (!sampler_->IsFinished()) moves = ExamineBatch(*sampler_);
   if (sampler_->IsFinished()) sampler_.reset();
+  is_rebalancing_ = has_round_moved_ || (is_rebalancing_ && (sampler_ || had_running_moves_));
   if (!sampler_ || !pending_.empty() || view_.HasLearners()) {
     next_batch_time_ = view_.running_time() + options_.tick_interval / 2;
   }
   return moves;
+}
+
+size_t ReplicaBalancer::EstimateUnplannedMoveCount() const {
+  if (!is_rebalancing_ || (IsIdle() && pending_.empty() && !view_.HasLearners())) return 0;
+  std::map<std::string_view, std::vector<int32_t>> counts_by_location;
+  std::vector<int32_t> all_counts;
+  for (const auto& [server_id, server] : view_.servers()) {
+    if (!server.AcceptsReplicas()) continue;
+    all_counts.push_back(catalog_.load().GetServerLoad(server_id).counts.replica_count);
+    counts_by_location[server.location].push_back(all_counts.back());
+  }
+  const bool keeps_locations = std::ranges::all_of(catalog_.tables(), [&](const auto& entry) {
+    return entry.second.GetReplicationFactor() == counts_by_location.size();
+  });
+  if (!keeps_locations) counts_by_location = {{"", std::move(all_counts)}};
+  size_t move_count = 0;
+  for (const auto& [location, counts] : counts_by_location) move_count += SumDeficits(counts);
+  return std::max(move_count, pending_.size() + 1) - pending_.size();
 }
 
 std::vector<Replacement> ReplicaBalancer::ExamineBatch(TabletSampler& sampler) {

@@ -31,6 +31,10 @@ class ReplicaBalancer {
     return (survey_ || sampler_) && view_.running_time() >= next_batch_time_;
   }
 
+  // Moves are planned a few at a time. This estimates how many will follow them. It is positive
+  // from the first move until a round finds none while none is running.
+  size_t EstimateUnplannedMoveCount() const;
+
  private:
   std::vector<Replacement> ExamineBatch(TabletSampler& sampler);
 
@@ -41,6 +45,8 @@ class ReplicaBalancer {
   Random& random_;
   bool needs_round_ = true;
   bool has_round_moved_ = true;
+  bool had_running_moves_ = false;  // At the start of this round.
+  bool is_rebalancing_ = false;
   bool is_stalled_ = false;  // A whole round, or many deferred moves, have passed without a move.
   size_t deferred_move_count_ = 0;  // Since the last move.
   std::optional<ImbalanceSurvey> survey_;

@@ -118,7 +118,9 @@ void ReplicaManager::SendTransfers(const std::vector<LeadershipTransfer>& transf
 }
 
 void ReplicaManager::RecordProgress() {
-  if (repair_planner_.under_replicated_count() + repair_planner_.CountUnavailableTablets() != 0) {
+  if (repair_planner_.under_replicated_count() + repair_planner_.CountUnavailableTablets() +
+          repair_planner_.CountTablets(TabletCondition::kChangingLeader) !=
+      0) {
     context_.healthy_since_time.reset();
   } else if (!context_.healthy_since_time && !repair_planner_.HasBacklog()) {
     context_.healthy_since_time = context_.view.running_time();

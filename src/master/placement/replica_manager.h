@@ -18,6 +18,7 @@ class ReplicaManager {
   void RunStep();
 
   const RepairPlanner& repair_planner() const { return repair_planner_; }
+  const ReplicaBalancer& replica_balancer() const { return replica_balancer_; }
 
  private:
   void SendReplacements(const std::vector<Replacement>& replacements);

@@ -93,6 +93,20 @@ std::vector<ServerId> ActivitySurveyor::ListLiveServers(const SurveyScope& scope
   return server_ids;
 }
 
+size_t ActivitySurveyor::CountUnreportedTablets(
+    const SurveyScope& scope, const std::vector<proto::GetActivityResponse>& responses) const {
+  const auto& tables = context_.catalog.tables();
+  const auto table = tables.find(scope.table_id);
+  if (scope.server_id || scope.tablet_id || (scope.table_id && table == tables.end())) return 0;
+  size_t tablet_count =
+      scope.table_id ? table->second.tablet_ids.size() : context_.catalog.tablets().size();
+  for (const proto::GetActivityResponse& response : responses) {
+    if (!response.has_counted_tablet_count()) return 0;
+    tablet_count -= std::min<size_t>(tablet_count, response.counted_tablet_count());
+  }
+  return tablet_count;
+}
+
 void ActivitySurveyor::StartSurvey(const SurveyScope& scope) {
   using ActivityBroadcast = Broadcast<proto::GetActivityRequest, proto::GetActivityResponse>;
   proto::GetActivityRequest request;
@@ -108,6 +122,7 @@ void ActivitySurveyor::StartSurvey(const SurveyScope& scope) {
     Survey& survey = entry.survey.emplace(
         Survey{start_time, diagnosis::MergeActivity(result.responses, kListedEntryCount)});
     survey.total.set_unanswered_server_count(result.server_ids.size() - result.responses.size());
+    survey.uncounted_tablet_count = CountUnreportedTablets(scope, result.responses);
     for (proto::ScanActivity& scan : *survey.total.mutable_scans()) {
       const proto::TableInfo* table = context_.catalog.FindLastTableInfo(TableId(scan.table_id()));
       if (table != nullptr) scan.set_table_name(table->name());

@@ -24,6 +24,7 @@ struct Survey {
   MonotonicTime start_time;
   proto::GetActivityResponse total;
   std::map<ServerId, proto::GetActivityResponse> replicas;  // Only of a tablet.
+  size_t uncounted_tablet_count = 0;                        // No leader has reported their rows.
 };
 
 // Callers share surveys, and the more servers one covers, the longer it is reused. So any number of
@@ -52,6 +53,8 @@ class ActivitySurveyor {
   };
 
   std::vector<ServerId> ListLiveServers(const SurveyScope& scope) const;
+  size_t CountUnreportedTablets(const SurveyScope& scope,
+                                const std::vector<proto::GetActivityResponse>& responses) const;
   void StartSurvey(const SurveyScope& scope);
   void NotifyWaiter(const SurveyScope& scope, Callback& waiter) const;
 

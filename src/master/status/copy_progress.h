@@ -11,6 +11,7 @@
 
 namespace nyala::master {
 
+class Catalog;
 class ClusterView;
 class RepairPlanner;
 
@@ -20,10 +21,13 @@ struct CopyBacklog {
   size_t tablet_count = 0;
   absl::flat_hash_map<TabletId, uint64_t> sizes;         // Of a bounded number of those tablets.
   absl::flat_hash_map<ServerId, uint64_t> copied_bytes;  // What each server has received so far.
+  std::optional<uint64_t>
+      mean_tablet_bytes;  // Of the tablets that `sizes` lacks. Default: its mean.
 };
 
-// Takes time in proportion to the number of servers.
-CopyBacklog MeasureCopyBacklog(const ClusterView& view, const RepairPlanner& planner);
+// Takes time in proportion to the number of servers and tables.
+CopyBacklog MeasureCopyBacklog(const Catalog& catalog, const ClusterView& view,
+                               const RepairPlanner& planner, size_t unplanned_move_count);
 
 // Many copies run at once and end at about the same time, so finished tablets alone would
 // understate the progress. The bytes that servers have received for unfinished ones count too.
@@ -42,6 +46,7 @@ class CopyProgress {
   const std::deque<Sample>& samples() const { return samples_; }
 
   bool is_running() const { return backlog_.tablet_count != 0; }
+  size_t tablet_count() const { return backlog_.tablet_count; }
   double GetBytesPerSecond() const;
   std::optional<double> EstimateSecondsLeft() const;
 

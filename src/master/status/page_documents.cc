@@ -44,31 +44,14 @@ Json DescribeClient(const proto::ClientActivity& client) {
           {"bytes_per_second", diagnosis::GetBytesPerSecond(traffic)}};
 }
 
-Json ListMasters(const MasterContext& context) {
-  Json masters = Json::array();
-  const proto::ServerStatus* leader = FindLeaderMaster(context);
-  for (const auto& [master_id, status] : context.master_statuses) {
-    Json master = status.is_live() ? DescribeState(&status == leader ? "leader" : "follower",
-                                                   HealthState::kHealthy)
-                                   : DescribeState("unreachable", HealthState::kUnavailable);
-    master.update({{"id", FormatId(master_id.value())},
-                   {"address", status.server().address()},
-                   {"http_address", status.info().http_address()},
-                   {"version", status.info().version()},
-                   {"free_bytes", status.has_disk() ? Json(status.disk().free_bytes()) : Json()}});
-    masters.push_back(std::move(master));
-  }
-  std::sort(masters.begin(), masters.end(),
-            [](const Json& left, const Json& right) { return left["address"] < right["address"]; });
-  return masters;
-}
-
 Json DescribeProgress(const PageInput& input) {
   if (input.planner == nullptr) return nullptr;
   const RepairPlanner& planner = *input.planner;
   const auto& samples = input.copy_progress.samples();
-  const size_t changing_count = planner.CountChangingTablets();
-  if (planner.problems().empty()) {
+  const size_t changing_count =
+      std::max(planner.CountChangingTablets(), input.copy_progress.tablet_count());
+  if (changing_count == 0 &&
+      planner.problems().size() == planner.CountTablets(TabletCondition::kChangingLeader)) {
     if (samples.empty()) return nullptr;
     Json progress = DescribeState("Finished", HealthState::kHealthy);
     progress["age_seconds"] = ToSeconds(input.context.view.running_time() - samples.back().time);
@@ -135,6 +118,25 @@ uint64_t ParseNumber(const std::string& text) {
 
 std::string FormatId(uint64_t id) { return absl::StrFormat("%016x", id); }
 
+Json ListMasters(const MasterContext& context) {
+  Json masters = Json::array();
+  const proto::ServerStatus* leader = FindLeaderMaster(context);
+  for (const auto& [master_id, status] : context.master_statuses) {
+    Json master = status.is_live() ? DescribeState(&status == leader ? "leader" : "follower",
+                                                   HealthState::kHealthy)
+                                   : DescribeState("unreachable", HealthState::kUnavailable);
+    master.update({{"id", FormatId(master_id.value())},
+                   {"address", status.server().address()},
+                   {"http_address", status.info().http_address()},
+                   {"version", status.info().version()},
+                   {"free_bytes", status.has_disk() ? Json(status.disk().free_bytes()) : Json()}});
+    masters.push_back(std::move(master));
+  }
+  std::sort(masters.begin(), masters.end(),
+            [](const Json& left, const Json& right) { return left["address"] < right["address"]; });
+  return masters;
+}
+
 Json DescribeSurvey(const PageInput& input) {
   if (input.survey == nullptr) return nullptr;
   const proto::GetActivityResponse& total = input.survey->total;
@@ -145,6 +147,7 @@ Json DescribeSurvey(const PageInput& input) {
   const Duration age = input.context.runtime.clock.GetMonotonicTime() - input.survey->start_time;
   return {{"age_seconds", ToSeconds(age)},
           {"unanswered_server_count", total.unanswered_server_count()},
+          {"uncounted_tablet_count", input.survey->uncounted_tablet_count},
           {"row_count", total.row_count()},
           {"stored_bytes", total.stored_bytes()},
           {"memtable_bytes", total.memtable_bytes()},
@@ -179,7 +182,6 @@ Json BuildOverview(const PageInput& input) {
                    {"feature_level", context.catalog.feature_level()},
                    {"progress", DescribeProgress(input)},
                    {"conditions", CountTabletsByCondition(input)},
-                   {"masters", ListMasters(context)},
                    {"servers", ListServers(input, kOverviewListSize)},
                    {"tables", ListTables(input, kOverviewListSize)}};
   const TabletId tablet_id(ParseNumber(GetSearchText(input.request)));

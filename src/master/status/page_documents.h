@@ -51,6 +51,7 @@ struct ListPage {
 Json ListTables(const PageInput& input, size_t page_size);
 Json ListServers(const PageInput& input, size_t page_size);
 
+Json ListMasters(const MasterContext& context);
 Json SummarizeTablet(const PageInput& input, TabletId tablet_id);
 Json CountTabletsByCondition(const PageInput& input);
 Json DescribeSurvey(const PageInput& input);  // Null without a survey.

@@ -98,6 +98,7 @@ HttpResponse RenderPage(const PageInput& input) {
   document["master"] = context.options.host.advertised_address;
   document["cluster_id"] = FormatId(context.host.GetClusterId().value());
   document["is_leader"] = input.planner != nullptr;
+  document["masters"] = ListMasters(context);
   document["health"] = DescribeHealth(input);
   if (const proto::ServerStatus* leader = FindLeaderMaster(context)) {
     document["leader"] = {{"address", leader->server().address()},

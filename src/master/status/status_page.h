@@ -16,7 +16,7 @@ namespace nyala::master {
 struct PageInput {
   const MasterContext& context;
   const RepairPlanner* planner;               // Null unless this master leads.
-  std::optional<diagnosis::Verdict> verdict;  // Unset on a follower of a leader.
+  std::optional<diagnosis::Verdict> verdict;  // Unset if a follower's leader has not answered.
   const CopyProgress& copy_progress;
   const HttpRequest& request;
   const Survey* survey;  // Of GetSurveyScope(). May be null.

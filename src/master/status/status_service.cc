@@ -38,15 +38,20 @@ void StatusService::RunTick() {
   next_progress_time_ = now + kProgressInterval;
   surveyor_.RemoveOldSurveys();
   if (planner != nullptr) {
-    copy_progress_.RecordBacklog(now, MeasureCopyBacklog(context_.view, *planner));
+    const size_t move_count =
+        leader_->replica_manager.replica_balancer().EstimateUnplannedMoveCount();
+    copy_progress_.RecordBacklog(
+        now, MeasureCopyBacklog(context_.catalog, context_.view, *planner, move_count));
   } else {
     copy_progress_ = {};
   }
 }
 
-std::optional<diagnosis::Verdict> StatusService::ComputeVerdict() const {
-  if (leader_) return diagnosis::AssessCluster(leader_->admin_service.DescribeCluster());
-  if (FindLeaderMaster(context_) != nullptr) return std::nullopt;
+void StatusService::GetVerdict(VerdictFetcher::Callback on_done) {
+  if (leader_) return on_done(diagnosis::AssessCluster(leader_->admin_service.DescribeCluster()));
+  if (const proto::ServerStatus* leader = FindLeaderMaster(context_)) {
+    return verdict_fetcher_.FetchVerdict(leader->server(), std::move(on_done));
+  }
   std::string message = "this master knows no leader; DDL and repair wait for one";
   if (context_.FindCatalogReplica() == nullptr) {
     message = context_.MakeNotLeaderError().message();
@@ -55,7 +60,7 @@ std::optional<diagnosis::Verdict> StatusService::ComputeVerdict() const {
   }
   diagnosis::Verdict verdict;
   verdict.AddFinding(diagnosis::FindingKind::kNoLeaderMaster, std::move(message));
-  return verdict;
+  on_done(verdict);
 }
 
 bool StatusService::ServePage(const HttpRequest& request, HttpResponder& respond) {
@@ -64,15 +69,18 @@ bool StatusService::ServePage(const HttpRequest& request, HttpResponder& respond
     return true;
   }
   if (!IsPagePath(request.path)) return false;
-  auto render = [this, request, respond = std::move(respond)](const Survey* survey) mutable {
-    respond(RenderPage({context_, leader_ ? &leader_->replica_manager.repair_planner() : nullptr,
-                        ComputeVerdict(), copy_progress_, request, survey}));
-  };
-  if (const std::optional<SurveyScope> scope = GetSurveyScope(context_, request)) {
-    surveyor_.GetSurvey(*scope, kPageSurveyTimeout, std::move(render));
-  } else {
-    render(nullptr);
-  }
+  GetVerdict([this, request, respond = std::move(respond)](const auto& verdict) mutable {
+    auto render = [this, request, verdict,
+                   respond = std::move(respond)](const Survey* survey) mutable {
+      respond(RenderPage({context_, leader_ ? &leader_->replica_manager.repair_planner() : nullptr,
+                          verdict, copy_progress_, request, survey}));
+    };
+    if (const std::optional<SurveyScope> scope = GetSurveyScope(context_, request)) {
+      surveyor_.GetSurvey(*scope, kPageSurveyTimeout, std::move(render));
+    } else {
+      render(nullptr);
+    }
+  });
   return true;
 }
 

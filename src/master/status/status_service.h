@@ -7,6 +7,7 @@
 #include "master/status/activity_surveyor.h"
 #include "master/status/copy_progress.h"
 #include "master/status/master_monitor.h"
+#include "master/status/verdict_fetcher.h"
 
 namespace nyala::master {
 
@@ -26,13 +27,13 @@ class StatusService {
   ActivitySurveyor& surveyor() { return surveyor_; }
 
  private:
-  // Unset on a follower of a leader.
-  std::optional<diagnosis::Verdict> ComputeVerdict() const;
+  void GetVerdict(VerdictFetcher::Callback on_done);
 
   MasterContext& context_;
   const std::optional<Leader>& leader_;
   MasterMonitor master_monitor_{context_};
   ActivitySurveyor surveyor_{context_};
+  VerdictFetcher verdict_fetcher_{context_};
   CopyProgress copy_progress_;
   Duration next_progress_time_{};
 };

@@ -38,11 +38,31 @@ class TableLayout {
                 ? schema::FormatValue(column.type, schema::DecodeCell(column.type.kind, cell))
                 : ""}});
     }
+    const std::optional<uint32_t>& version_index = schema_->version_column_index();
     return {{"columns", std::move(columns)},
+            {"version_column", version_index ? schema_->column(*version_index).name : ""},
             {"primary_key", JoinNames(schema_->key_column_indexes())},
             {"hash_columns", JoinNames(partitioning_.GetHashColumnIndexes(*schema_))},
             {"range_columns", JoinNames(partitioning_.GetRangeColumnIndexes(*schema_))},
             {"bucket_count", partitioning_.bucket_count()}};
+  }
+
+  // One item for each of the last runs of consecutive ranges that have the same bucket count.
+  Json DescribeRanges(const proto::TableInfo& info) const {
+    Json runs = Json::array();
+    for (int end = info.ranges_size(); end > 0 && runs.size() < ListPage::kDefaultSize;) {
+      const proto::KeyRange& last = info.ranges(end - 1);
+      int start = end - 1;
+      while (start > 0 && info.ranges(start - 1).bucket_count() == last.bucket_count()) --start;
+      const std::string& lower = info.ranges(start).lower();
+      runs.push_back({{"lower", lower.empty() ? "unbounded" : FormatBound(lower)},
+                      {"upper", last.upper().empty() ? "unbounded" : FormatBound(last.upper())},
+                      {"range_count", end - start},
+                      {"bucket_count", last.bucket_count()}});
+      end = start;
+    }
+    std::reverse(runs.begin(), runs.end());
+    return runs;
   }
 
   std::string DescribePartition(const Table& table, size_t slot) const {
@@ -100,8 +120,8 @@ Json SummarizeTable(const PageInput& input, const Table& table) {
   if (counts.unavailable_count != 0) {
     states.push_back(absl::StrCat(counts.unavailable_count, " unavailable"));
   }
-  if (counts.under_replicated_count != 0) {
-    states.push_back(absl::StrCat(counts.under_replicated_count, " under-replicated"));
+  if (counts.degraded_count != 0) {
+    states.push_back(absl::StrCat(counts.degraded_count, " under-replicated"));
   }
   if (table.operation) {
     const char* change = table.IsVisible() ? "being altered" : "being created";
@@ -212,6 +232,13 @@ Json BuildTable(const PageInput& input) {
   Json document = SummarizeTable(input, table);
   document.update(layout->DescribeSchema());
   document["history_retention_seconds"] = GetShownInfo(table).history_retention_ms() / 1000;
+  document["ranges"] = layout->DescribeRanges(GetShownInfo(table));
+  if (const proto::RollingRanges& policy = GetShownInfo(table).rolling_ranges();
+      policy.interval_ms() != 0) {
+    document["rolling_ranges"] = {{"interval_seconds", policy.interval_ms() / 1000},
+                                  {"retention_seconds", policy.retention_ms() / 1000},
+                                  {"ahead_count", policy.ahead_count()}};
+  }
   document["activity"] = DescribeSurvey(input);
   document["tablets"] =
       ListPage(input.request, table.tablet_ids.size()).DescribeItems([&](size_t slot) {
@@ -228,7 +255,14 @@ Json BuildTablet(const PageInput& input) {
   if (tablet == nullptr) return nullptr;
   Json document = SummarizeTablet(input, tablet_id);
   document["term"] = input.context.view.GetLeader(tablet_id).term.value();
-  document["activity"] = DescribeSurvey(input);
+  if (input.survey != nullptr) {
+    const proto::RequestTraffic& traffic = input.survey->total.tablet_traffic();
+    document["activity"] = {
+        {"written_rows_per_second", input.survey->total.written_rows_per_second()},
+        {"writes_per_second", traffic.writes().requests_per_second()},
+        {"gets_per_second", traffic.gets().requests_per_second()},
+        {"scans_per_second", traffic.scans().requests_per_second()}};
+  }
   const Table& table = input.context.catalog.GetTable(tablet->table_id);
   const size_t slot = std::ranges::find(table.tablet_ids, tablet_id) - table.tablet_ids.begin();
   const std::optional<TableLayout> layout = TableLayout::Decode(table.info);

@@ -67,6 +67,10 @@ class TabletServerActivity final : public ActivityService {
   }
 
  private:
+  void CountPart(RequestKind kind, TabletId tablet_id) override {
+    if (context_.tablets.FindTablet(tablet_id) != nullptr) traffic_.RecordPart(kind, tablet_id);
+  }
+
   void TrackTabletRequest(RequestKind kind, rpc::ServerCall& call, TabletId tablet_id) override {
     call.AddCompletionCallback(
         guard_.Wrap([this, kind, table_id = FindTable(tablet_id)](const rpc::CallOutcome& outcome) {
@@ -106,6 +110,7 @@ class TabletServerActivity final : public ActivityService {
   proto::GetActivityResponse DescribeActivity(const proto::GetActivityRequest& request) {
     CollectWrittenRows();
     proto::GetActivityResponse response;
+    response.set_counted_tablet_count(0);
     const auto add_tablet = [&](Tablet& tablet) {
       if (request.table_id() != 0 && request.table_id() != tablet.table().table_id().value()) {
         return;
@@ -115,6 +120,7 @@ class TabletServerActivity final : public ActivityService {
       response.set_memtable_bytes(response.memtable_bytes() + statistics.memtable_bytes);
       if (request.tablet_id() != 0 || tablet.replica().IsReadyLeader()) {
         response.set_row_count(response.row_count() + tablet.store().EstimateRowCount());
+        response.set_counted_tablet_count(response.counted_tablet_count() + 1);
       }
     };
     if (request.tablet_id() == 0) {

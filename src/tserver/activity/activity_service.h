@@ -23,9 +23,11 @@ class ActivityService {
 
   virtual ~ActivityService() = default;
 
-  // Counts `call` for its client, and for the table of the first of its `parts`.
+  // Counts `call` for its client, for the tablet of each of its `parts`, and for the table of the
+  // first.
   template <typename Parts>
   void TrackRequest(RequestKind kind, rpc::ServerCall& call, const Parts& parts) {
+    for (const auto& part : parts) CountPart(kind, TabletId(part.tablet_id()));
     if (!parts.empty()) TrackTabletRequest(kind, call, TabletId(parts[0].tablet_id()));
   }
 
@@ -34,6 +36,7 @@ class ActivityService {
   template <typename Parts>
   std::shared_ptr<const std::atomic<bool>> TrackScan(rpc::ServerCall& call, uint32_t scan_number,
                                                      const Parts& parts) {
+    for (const auto& part : parts) CountPart(RequestKind::kScan, TabletId(part.tablet_id()));
     return TrackTabletScan(call, scan_number, TabletId(parts.empty() ? 0 : parts[0].tablet_id()));
   }
 
@@ -46,6 +49,7 @@ class ActivityService {
                                    absl::AnyInvocable<void(MetricValues)> on_done) = 0;
 
  private:
+  virtual void CountPart(RequestKind kind, TabletId tablet_id) = 0;
   virtual void TrackTabletRequest(RequestKind kind, rpc::ServerCall& call, TabletId tablet_id) = 0;
   virtual std::shared_ptr<const std::atomic<bool>> TrackTabletScan(rpc::ServerCall& call,
                                                                    uint32_t scan_number,

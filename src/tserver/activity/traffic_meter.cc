@@ -65,10 +65,14 @@ void TrafficMeter::RecordRequest(RequestKind kind, TableId table_id,
   add_request(client->second.requests);
 }
 
+void TrafficMeter::RecordPart(RequestKind kind, TabletId tablet_id) {
+  ++current_.tablets[tablet_id].request_counts[static_cast<size_t>(kind)];
+}
+
 void TrafficMeter::RecordWrittenRows(TableId table_id, TabletId tablet_id, uint64_t row_count) {
   totals_[table_id].written_row_count += row_count;
   current_.tables[table_id].totals.written_row_count += row_count;
-  current_.written_row_counts[tablet_id] += row_count;
+  current_.tablets[tablet_id].written_row_count += row_count;
 }
 
 bool TrafficMeter::IsWindowComplete() const {
@@ -95,8 +99,14 @@ void TrafficMeter::ReportRates(const proto::GetActivityRequest& request,
         }
       }
     }
-    const auto tablet = window->written_row_counts.find(TabletId(request.tablet_id()));
-    if (tablet != window->written_row_counts.end()) row_count += tablet->second;
+    const auto tablet = window->tablets.find(TabletId(request.tablet_id()));
+    if (tablet == window->tablets.end()) continue;
+    row_count += tablet->second.written_row_count;
+    TotalsByKind totals;
+    for (size_t index = 0; index < kRequestKindCount; ++index) {
+      totals[index].request_count = tablet->second.request_counts[index];
+    }
+    AddRates(totals, seconds, *response.mutable_tablet_traffic());
   }
   response.set_written_rows_per_second(static_cast<double>(row_count) / seconds);
   if (request.table_id() == 0) ReportClients(seconds, response);

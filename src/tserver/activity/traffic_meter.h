@@ -1,4 +1,4 @@
-// Counts a tablet server's requests by table and by client.
+// Counts a tablet server's requests by table, by tablet and by client.
 #pragma once
 
 #include <array>
@@ -33,12 +33,13 @@ class TrafficMeter {
   explicit TrafficMeter(const Clock& clock);
 
   void RecordRequest(RequestKind kind, TableId table_id, const rpc::CallOutcome& outcome);
+  void RecordPart(RequestKind kind, TabletId tablet_id);
   void RecordWrittenRows(TableId table_id, TabletId tablet_id, uint64_t row_count);
 
   bool IsWindowComplete() const;
   void StartNextWindow();
 
-  // Sets `written_rows_per_second`, `traffic` and `clients`.
+  // Sets `written_rows_per_second`, `traffic`, `tablet_traffic` and `clients`.
   void ReportRates(const proto::GetActivityRequest& request,
                    proto::GetActivityResponse& response) const;
 
@@ -51,6 +52,10 @@ class TrafficMeter {
     TableTotals totals;
     std::array<std::optional<Histogram>, kRequestKindCount> latencies;
   };
+  struct TabletTraffic {
+    std::array<uint32_t, kRequestKindCount> request_counts{};
+    uint64_t written_row_count = 0;
+  };
   struct ClientTraffic {
     std::string caller;
     TotalsByKind requests;
@@ -58,7 +63,7 @@ class TrafficMeter {
   struct Window {
     MonotonicTime start_time;
     absl::flat_hash_map<TableId, TableTraffic> tables;
-    absl::flat_hash_map<TabletId, uint64_t> written_row_counts;
+    absl::flat_hash_map<TabletId, TabletTraffic> tablets;
     absl::flat_hash_map<uint32_t, ClientTraffic> clients;
   };
 

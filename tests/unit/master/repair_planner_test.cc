@@ -192,6 +192,22 @@ TEST_F(RepairPlannerTest, TabletWithoutAMajorityIsReportedAndNotChanged) {
   EXPECT_EQ(planner_.CountTablets(TabletCondition::kNoMajority), 1);
 }
 
+TEST_F(RepairPlannerTest, LeaderChangeIsAnOutageOnlyAfterTheLivenessTimeout) {
+  model_.AddServers(3);
+  const TabletId tablet_id = model_.catalog.GetTable(model_.CreateTable("events", 1)).tablet_ids[0];
+  const ServerId leader_id = model_.view.FindLiveLeader(tablet_id);
+  model_.ReportReplica(leader_id, tablet_id, model_.GetConfiguration(tablet_id));
+  PlanAfter(100ms);
+  EXPECT_EQ(planner_.CountTablets(TabletCondition::kChangingLeader), 1);
+  EXPECT_EQ(planner_.CountUnavailableTablets(), 0);
+
+  PlanAfter(model_.view.GetLivenessTimeout());
+  EXPECT_EQ(planner_.CountUnavailableTablets(), 1);
+  model_.StopServer(leader_id);
+  PlanAfter(5s);
+  EXPECT_EQ(planner_.CountUnavailableTablets(), 1) << "a new diagnosis has restarted the timeout";
+}
+
 TEST_F(RepairPlannerTest, TabletIsNotRepairedWhileItIsBeingCreated) {
   model_.AddServers(3);
   const TableId table_id = *model_.BeginOperation(MakeCreateRequest("events", 1));

@@ -44,7 +44,9 @@ const BINDINGS = {
   // Text in which backticks enclose commands.
   code(element, data, path) {
     getValue(data, path).split("`").forEach((text, index) => {
-      element.appendChild(document.createElement(index % 2 ? "code" : "span")).textContent = text;
+      const child = element.appendChild(document.createElement(index % 2 ? "code" : "span"));
+      child.key = String(index);
+      child.textContent = text;
     });
   },
   severity(element, data, path) {
@@ -127,7 +129,7 @@ function updateChildren(target, source) {
   const keys = new Set(sourceChildren.map((child) => child.key));
   const keptChildren = new Map();
   for (const child of [...target.childNodes]) {
-    if (keys.has(child.key)) keptChildren.set(child.key, child);
+    if (keys.has(child.key) && !keptChildren.has(child.key)) keptChildren.set(child.key, child);
     else child.remove();
   }
   let next = target.firstChild;

@@ -11,11 +11,13 @@ let hasRequestFailed = false;
 function showSummary() {
   const ageMs = Math.max(0, Date.now() - receiveTime);
   const isStale = hasRequestFailed || ageMs > MAX_DOCUMENT_AGE_MS;
-  const severity = isStale ? "stale" : pageDocument.health?.state ?? "follower";
+  const severity = isStale ? "stale" : pageDocument.health?.state ?? "unknown";
   document.body.classList.toggle("is-stale", isStale);
   document.title = `Nyala: ${severity}`;
   updateChildren(document.getElementById("summary"), renderTemplate("summary-part", {
     ...pageDocument, severity, is_stale: isStale, age_seconds: Math.floor(ageMs / 1000),
+    other_masters: pageDocument.masters.filter(
+      (each) => each.http_address && each.address !== pageDocument.master),
   }));
 }
 
@@ -43,9 +45,7 @@ async function refreshDocument() {
   showDocument();
 }
 
-const searchForm = document.getElementById("search");
-searchForm.elements.q.value = searchText;
-if (["servers", "tables"].includes(pageDocument.view)) searchForm.action = pageDocument.view;
+document.getElementById("search").elements.q.value = searchText;
 showDocument();
 setTimeout(refreshDocument, REFRESH_INTERVAL_MS);
 setInterval(showSummary, 500);

@@ -29,8 +29,9 @@ void MeasurePages(MasterContext& context, const RepairPlanner& planner) {
   PrintCpuTime("verdict",
                [&] { verdict = diagnosis::AssessCluster(leader.admin_service.DescribeCluster()); });
   CopyProgress progress;
-  PrintCpuTime("progress",
-               [&] { progress.RecordBacklog({}, MeasureCopyBacklog(context.view, planner)); });
+  PrintCpuTime("progress", [&] {
+    progress.RecordBacklog({}, MeasureCopyBacklog(context.catalog, context.view, planner, 1));
+  });
   for (const HttpRequest& request : std::vector<HttpRequest>{{"/"},
                                                              {"/servers", {{"page", "30"}}},
                                                              {"/server", {{"id", "2"}}},
