@@ -1,0 +1,1 @@
+"""What the storage benchmarks share: a cluster, checked tables, load and reports."""

@@ -1,0 +1,35 @@
+"""Each script in bench/storage runs to its checked result on a few rows."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+SCRIPT_DIRECTORY = Path(__file__).parents[2] / "bench" / "storage"
+COMMANDS = [
+    "dense_overwrites.py --row-count=5000 --tablet-count=8 --duration=0.5",
+    "interference.py --row-count=2000 --duration=0.1 --idle-seconds=0",
+    "large_tablet.py --row-count=5000 --paced-rows-per-second=20000 --period=0.2",
+    "larger_than_memory.py --multiple=0.02 --tablet-count=3 --duration=0.1",
+    "larger_than_memory.py --multiple=0.02 --tablet-count=3 --duration=0.1 --version-column",
+    "overload.py --row-count=50000 --factor=2 --period=0.1 --timeout=1 --recovery-timeout=1 --kill",
+    "sensor_space.py --sensor-count=100 --round-count=20 --idle-seconds=0",
+]
+
+
+def test_every_script_has_a_command():
+    assert {command.split()[0] for command in COMMANDS} == {
+        path.name for path in SCRIPT_DIRECTORY.glob("*.py")
+    }
+
+
+@pytest.mark.parametrize("command", COMMANDS, ids=lambda command: command.partition(".")[0])
+def test_script_prints_its_result_and_removes_its_data(command, tmp_path):
+    name, *arguments = command.split()
+    arguments += ["--memory-limit-mib=64", "--memory-cap-mib=0", f"--directory={tmp_path}"]
+    output = subprocess.check_output(
+        [sys.executable, SCRIPT_DIRECTORY / name, *arguments], text=True
+    )
+    assert output.splitlines()[-1].startswith("result: ")
+    assert not list(tmp_path.iterdir())
