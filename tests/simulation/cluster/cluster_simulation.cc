@@ -16,12 +16,19 @@ constexpr Duration kConvergenceTimeout = 3min;
 constexpr uint64_t kForcedRecoveryPercent = 10;
 constexpr uint64_t kDamageScenarioPercent = 20;
 
+Scenario GenerateScenario(SeededRandom& random, const SimulationOptions& options) {
+  Scenario scenario = Scenario::Generate(random);
+  scenario.server_capacity = options.server_capacity;
+  scenario.page_cache_bytes = options.page_cache_bytes;
+  return scenario;
+}
+
 class ClusterSimulation {
  public:
   ClusterSimulation(SimulationContext& context, const SimulationOptions& options)
       : context_(context),
         options_(options),
-        scenario_(Scenario::Generate(context.random())),
+        scenario_(GenerateScenario(context.random(), options)),
         cluster_(context, scenario_),
         workloads_(context, cluster_),
         fault_injector_(context, cluster_, workloads_.clients()) {}
@@ -134,6 +141,7 @@ class ClusterSimulation {
 
 SimulationResult SimulateCluster(uint64_t seed, const SimulationOptions& options) {
   SimulationContext context(seed, options.log_level);
+  context.SetMaxWriteLatency(options.max_write_latency);
   SimulationResult result{.status = ClusterSimulation(context, options).Run()};
   result.simulated_time = context.now();
   result.trace_hash = context.world().events().trace_hash();

@@ -10,6 +10,7 @@
 #include "absl/status/status.h"
 #include "base/logger.h"
 #include "base/units.h"
+#include "simulation/runtime/machine_capacity.h"
 
 namespace nyala::simulation {
 
@@ -18,6 +19,11 @@ struct SimulationOptions {
   std::optional<LogLevel> log_level;
   // The only faults to inject. Unset lets the seed choose.
   std::optional<std::set<std::string>> fault_names;
+  MachineCapacity server_capacity = MachineCapacity::CreateTypical();
+  // Of each server. If unset, every read and write reaches the disk.
+  std::optional<uint64_t> page_cache_bytes;
+  // A slower write fails the run.
+  Duration max_write_latency = Duration::max();
 };
 
 struct SimulationResult {

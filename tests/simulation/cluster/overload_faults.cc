@@ -18,7 +18,7 @@ std::vector<Fault> OverloadFaults::ListFaults() {
     return [this, costs = std::move(costs), max_slowdown] {
       const auto slowdown = static_cast<int64_t>(
           environment_.random().GenerateLogUniform(max_slowdown / 30, max_slowdown));
-      MachineCapacity capacity = MachineCapacity::CreateTypical();
+      MachineCapacity capacity = environment_.cluster().scenario().server_capacity;
       for (const auto cost : costs) capacity.*cost = capacity.*cost * slowdown;
       return ReduceCapacity(capacity, slowdown);
     };
@@ -41,9 +41,9 @@ std::string OverloadFaults::ReduceCapacity(const MachineCapacity& capacity, int6
   }
   for (SimulatedNode* node : nodes) node->SetCapacity(capacity);
   return absl::StrCat(nodes.size() == 1 ? nodes.front()->name() : "all servers", " by a factor of ",
-                      slowdown, environment_.ScheduleRecovery([nodes] {
+                      slowdown, environment_.ScheduleRecovery([this, nodes] {
                         for (SimulatedNode* node : nodes) {
-                          node->SetCapacity(MachineCapacity::CreateTypical());
+                          node->SetCapacity(environment_.cluster().scenario().server_capacity);
                         }
                       }));
 }

@@ -157,6 +157,7 @@ void SendWrite(std::unique_ptr<PendingWrite> pending_write,
         session.logger().LogDebug("write to %s from %d us: timestamp %d, %s", write->table.name(),
                                   write->start_time / 1us, result.timestamp,
                                   result.status.ToString());
+        session.context().CheckWriteLatency(write->table.name(), write->start_time);
         if (result.outcome != WriteOutcome::kUnknown) {
           RecordDefiniteResult(*write, result);
           write->on_done(result.outcome == WriteOutcome::kRowErrors ? absl::OkStatus()

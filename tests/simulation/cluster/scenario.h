@@ -3,10 +3,12 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "client/core_options.h"
 #include "master/master_options.h"
+#include "simulation/runtime/machine_capacity.h"
 #include "simulation/runtime/seeded_random.h"
 #include "simulation/runtime/simulated_network.h"
 #include "tserver/tablet_server_options.h"
@@ -30,6 +32,9 @@ struct Scenario {
   Duration max_fault_interval = 2s;
   Duration max_work_delay = 2ms;
   NetworkOptions network;
+  // These two are not random, but come from SimulationOptions.
+  MachineCapacity server_capacity = MachineCapacity::CreateTypical();
+  std::optional<uint64_t> page_cache_bytes;
   // Whether data may be destroyed before the servers have replaced the witnesses that are lost.
   bool can_lose_witness_quorum = false;
 

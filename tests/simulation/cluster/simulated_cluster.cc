@@ -331,7 +331,8 @@ void SimulatedCluster::LogState() const {
 void SimulatedCluster::AddServer(const std::string& name, bool is_master) {
   SimulatedNode& node = context_.world().AddNode(name);
   node.executor().SetMaxWorkDelay(scenario_.max_work_delay);
-  node.SetCapacity(MachineCapacity::CreateTypical());
+  node.SetCapacity(scenario_.server_capacity);
+  if (scenario_.page_cache_bytes) node.disk().EnablePageCache(*scenario_.page_cache_bytes);
   node.Crash(CrashKind::kKill);
   SimulatedServer& server = *owned_servers_.emplace_back(
       std::make_unique<SimulatedServer>(SimulatedServer{node, is_master, name + ":7050"}));

@@ -10,6 +10,12 @@ Metric& SimulationContext::GetCounter(std::string_view name) {
 
 void SimulationContext::ReportFailure(const absl::Status& status) { failure_.Update(status); }
 
+void SimulationContext::CheckWriteLatency(const std::string& table_name, Duration start_time) {
+  if (now() - start_time <= max_write_latency_) return;
+  ReportFailure(absl::StrCat("a write to ", table_name, " took ", (now() - start_time) / 1ms,
+                             " ms; max_write_latency is ", max_write_latency_ / 1ms, " ms"));
+}
+
 absl::Status SimulationContext::RunFor(Duration duration) {
   return world_.RunUntil([this] { return !failure_.ok(); }, duration) ? failure_ : absl::OkStatus();
 }

@@ -32,6 +32,10 @@ class SimulationContext {
   void ReportFailure(const absl::Status& status);
   void ReportFailure(const std::string& message) { ReportFailure(absl::InternalError(message)); }
 
+  void SetMaxWriteLatency(Duration latency) { max_write_latency_ = latency; }
+  // Reports a failure if the write to `table_name` that began at `start_time` has exceeded it.
+  void CheckWriteLatency(const std::string& table_name, Duration start_time);
+
   absl::Status RunFor(Duration duration);
   // Fails with `description`, which names what is awaited, if `timeout` passes first.
   absl::Status WaitUntil(absl::FunctionRef<bool()> predicate, Duration timeout,
@@ -57,6 +61,7 @@ class SimulationContext {
   SimulatedWorld world_;
   SimulatedNode& node_;
   int64_t last_token_ = 0;
+  Duration max_write_latency_ = Duration::max();
   absl::Status failure_;
 };
 

@@ -35,7 +35,9 @@ absl::Status MakeSyncError(const std::string& path) {
 class SimulatedDisk::OpenedFile final : public File {
  public:
   OpenedFile(SimulatedDisk& disk, InodePointer inode, std::string path, OpenMode mode)
-      : disk_(disk), inode_(std::move(inode)), path_(std::move(path)), mode_(mode) {}
+      : disk_(disk), inode_(std::move(inode)), path_(std::move(path)), mode_(mode) {
+    if (inode_->file_id == 0) inode_->file_id = ++disk_.last_file_id_;
+  }
 
   absl::Status Read(uint64_t offset, std::span<char> target) override {
     NYALA_RETURN_IF_ERROR(disk_.CheckAttached());
@@ -55,7 +57,7 @@ class SimulatedDisk::OpenedFile final : public File {
     if (cache_mode_ == CacheMode::kBypass && disk_.is_direct_io_supported_) {
       inode_->contents.RevertStaleSectors(offset, target);
     }
-    disk_.on_transfer_(target.size());
+    ChargeAccess(&SimulatedPageCache::ReadRange, offset, target.size());
     return absl::OkStatus();
   }
 
@@ -64,7 +66,7 @@ class SimulatedDisk::OpenedFile final : public File {
     NYALA_RETURN_IF_ERROR(disk_.BeginOperation());
     std::string data;
     for (const std::string_view piece : pieces) data.append(piece);
-    disk_.on_transfer_(data.size());
+    ChargeAccess(&SimulatedPageCache::WriteRange, offset, data.size());
     NYALA_CHECK(
         cache_mode_ != CacheMode::kBypass || (offset | data.size()) % kDeviceBlockBytes == 0, path_,
         ": unaligned direct write of ", data.size(), " bytes at offset ", offset);
@@ -89,7 +91,9 @@ class SimulatedDisk::OpenedFile final : public File {
   void SetCacheMode(CacheMode mode) override { cache_mode_ = mode; }
 
   void EvictCachedPages() override {
-    if (disk_.is_attached_) inode_->contents.EvictCleanSectors();
+    if (!disk_.is_attached_) return;
+    inode_->contents.EvictCleanSectors();
+    if (disk_.page_cache_) disk_.page_cache_->EvictCleanPages(inode_->file_id);
   }
 
   absl::Status Sync() override {
@@ -100,6 +104,7 @@ class SimulatedDisk::OpenedFile final : public File {
       return MakeSyncError(path_);
     }
     inode_->contents.Sync();
+    if (disk_.page_cache_) ChargeTransfer(disk_.page_cache_->SyncFile(inode_->file_id));
     return absl::OkStatus();
   }
 
@@ -109,6 +114,19 @@ class SimulatedDisk::OpenedFile final : public File {
   }
 
  private:
+  void ChargeTransfer(uint64_t byte_count) {
+    if (byte_count > 0) disk_.on_transfer_(byte_count);
+  }
+
+  void ChargeAccess(decltype(&SimulatedPageCache::ReadRange) access_cache, uint64_t offset,
+                    uint64_t size) {
+    if (disk_.page_cache_ && cache_mode_ != CacheMode::kBypass) {
+      ChargeTransfer(std::invoke(access_cache, *disk_.page_cache_, inode_->file_id, offset, size));
+    } else {
+      disk_.on_transfer_(size);
+    }
+  }
+
   SimulatedDisk& disk_;
   InodePointer inode_;
   std::string path_;
@@ -282,6 +300,7 @@ void SimulatedDisk::RunBeforeOperation(uint64_t operation_count, Task callback) 
 }
 
 void SimulatedDisk::LoseUnsyncedChanges() {
+  if (page_cache_) page_cache_->DiscardAllPages();
   static constexpr std::array<uint64_t, 5> kLossPercents = {0, 10, 50, 90, 100};
   const uint64_t change_loss_percent = random_.ChooseElement(kLossPercents);
   for (const DirectoryChange& change : std::exchange(unsynced_changes_, {})) {

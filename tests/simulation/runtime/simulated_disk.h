@@ -14,6 +14,7 @@
 #include "simulation/runtime/event_queue.h"
 #include "simulation/runtime/seeded_random.h"
 #include "simulation/runtime/simulated_file_contents.h"
+#include "simulation/runtime/simulated_page_cache.h"
 
 namespace nyala::simulation {
 
@@ -77,7 +78,9 @@ class SimulatedDisk final : public FileSystem {
   uint64_t operation_count() const { return operation_count_; }
   uint64_t sync_count() const { return sync_count_; }
 
-  // `callback` gets the size of each read and write.
+  // Without a page cache, each read and write is a transfer, and a sync is none.
+  void EnablePageCache(uint64_t capacity_bytes) { page_cache_.emplace(capacity_bytes); }
+  // `callback` gets the size of each transfer to or from the device.
   void SetTransferCallback(absl::AnyInvocable<void(uint64_t)> callback) {
     on_transfer_ = std::move(callback);
   }
@@ -93,6 +96,7 @@ class SimulatedDisk final : public FileSystem {
 
   struct Inode {
     bool is_directory = false;
+    uint64_t file_id = 0;  // For the page cache. Assigned when the file is first opened.
     bool has_hard_link = false;
     SimulatedFileContents contents;
     std::map<std::string, InodePointer> entries;
@@ -138,6 +142,8 @@ class SimulatedDisk final : public FileSystem {
   uint64_t garbled_sector_bytes_ = 0;
   absl::Status read_status_;
   ReadFault is_read_failing_;
+  std::optional<SimulatedPageCache> page_cache_;
+  uint64_t last_file_id_ = 0;
   uint64_t operation_count_ = 0;
   uint64_t sync_count_ = 0;
   uint64_t callback_operation_number_ = 0;

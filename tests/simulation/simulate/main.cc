@@ -66,6 +66,24 @@ Summary RunSeeds(const Arguments& arguments) {
   }
 }
 
+void AddStallOptions(CLI::App& parser, SimulationOptions& options) {
+  const auto add_option = [&](const std::string& name, const std::string& description,
+                              const std::function<void(int64_t)>& set_value) {
+    parser.add_option_function<int64_t>(name, set_value, description)
+        ->check(CLI::Range(1, 1'000'000'000));
+  };
+  add_option(
+      "--disk-kib-per-second", "The bandwidth of each server's disk",
+      [&options](int64_t rate) { options.server_capacity.disk.per_mib = Duration(1024s) / rate; });
+  add_option("--disk-iops", "Its operations per second", [&options](int64_t rate) {
+    options.server_capacity.disk.per_operation = Duration(1s) / rate;
+  });
+  add_option("--page-cache-kib", "Give each server a page cache of this size",
+             [&options](int64_t size) { options.page_cache_bytes = size * kKiB; });
+  add_option("--max-write-latency-ms", "Fail a seed in which a write takes longer",
+             [&options](int64_t latency) { options.max_write_latency = latency * 1ms; });
+}
+
 int RunProgram(int argument_count, char** argument_values) {
   const std::map<std::string, LogLevel> log_levels = {
       {"debug", LogLevel::kDebug}, {"info", LogLevel::kInfo}, {"warning", LogLevel::kWarning}};
@@ -84,6 +102,7 @@ int RunProgram(int argument_count, char** argument_values) {
       ->check(CLI::IsMember(log_levels))
       ->excludes(count);
   parser.add_option("--faults", fault_names, "Inject only these faults, or 'none'")->delimiter(',');
+  AddStallOptions(parser, arguments.options);
   parser.add_flag("--counters", arguments.prints_counters, "Print how often each event occurred");
   parser.add_flag("--hashes", arguments.prints_hashes, "Print each seed's trace hash");
   CLI11_PARSE(parser, argument_count, argument_values);

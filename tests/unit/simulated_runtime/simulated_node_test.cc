@@ -37,6 +37,32 @@ TEST(SimulatedNodeTest, PowerLossKeepsAnySubsetOfUnsyncedSectors) {
   EXPECT_THAT(outcomes, ElementsAre("aaa", "aba", "baa", "bba"));
 }
 
+TEST(SimulatedNodeTest, PageCacheTransfersOnlyMissesSyncsAndEvictions) {
+  constexpr uint64_t kPageBytes = SimulatedPageCache::kPageBytes;
+  SimulatedWorld world(1);
+  SimulatedDisk& disk = world.AddNode("node").disk();
+  disk.EnablePageCache(2 * kPageBytes);
+  std::vector<uint64_t> page_counts;
+  disk.SetTransferCallback([&](uint64_t size) { page_counts.push_back(size / kPageBytes); });
+  const std::unique_ptr<File> file = CreateDurableFile(disk, std::string(3 * kPageBytes, 'a'));
+  EXPECT_THAT(page_counts, ElementsAre(1, 2));  // The eviction of page 0, and the sync.
+
+  const auto is_cached = [&](uint64_t page_index) {
+    page_counts.clear();
+    char byte = 0;
+    EXPECT_TRUE(file->Read(page_index * kPageBytes, {&byte, 1}).ok());
+    return page_counts.empty();
+  };
+  EXPECT_TRUE(is_cached(1));
+  EXPECT_FALSE(is_cached(0));
+  EXPECT_TRUE(is_cached(1));
+  EXPECT_FALSE(is_cached(2));
+  file->EvictCachedPages();
+  EXPECT_FALSE(is_cached(2));
+  file->SetCacheMode(CacheMode::kBypass);
+  EXPECT_FALSE(is_cached(2));
+}
+
 TEST(SimulatedNodeTest, UnsyncedRenameIsAtomic) {
   std::set<std::string> paths;
   for (uint64_t seed = 0; seed < 30; ++seed) {
