@@ -53,8 +53,8 @@ Range MakeBoundedRange(uint32_t range_index) {
 
 class NyalaTableClient : public TableClient {
  public:
-  NyalaTableClient(const TableModel& model, const Table& table, Duration timeout)
-      : model_(model), table_(table), writer_(table), timeout_(timeout) {}
+  NyalaTableClient(const TableModel& model, const Table& table, ClientRole role, Duration timeout)
+      : model_(model), table_(table), writer_(table), role_(role), timeout_(timeout) {}
 
   void Write(WriteKind kind, RowBuffer rows, WriteCallback callback) override {
     static constexpr std::array kOperations = {Operation::kUpsert, Operation::kUpdate,
@@ -67,13 +67,16 @@ class NyalaTableClient : public TableClient {
       columns.push_back({spec.name, ToDataType(spec.type), buffer.data.data(),
                          GetValueSize(spec.type) == 0 ? buffer.offsets.data() : nullptr});
     }
-    writer_
-        .WriteAsync(kOperations[static_cast<size_t>(kind)],
-                    RowBatch::WrapColumns(owner->row_count, columns, owner), timeout_)
-        .OnReady([callback = std::move(callback)](const WriteResult& result) {
-          if (result.status.ok()) return callback(result.timestamp);
-          callback(result.status);
-        });
+    const Operation operation = kOperations[static_cast<size_t>(kind)];
+    RowBatch batch = RowBatch::WrapColumns(owner->row_count, columns, owner);
+    // One thread runs all small clients, so the back pressure of one Writer would delay them all.
+    Future<WriteResult> future = role_ == ClientRole::kSmallClient
+                                     ? table_.WriteAsync(operation, std::move(batch), timeout_)
+                                     : writer_.WriteAsync(operation, std::move(batch), timeout_);
+    future.OnReady([callback = std::move(callback)](const WriteResult& result) {
+      if (result.status.ok()) return callback(result.timestamp);
+      callback(result.status);
+    });
   }
 
   void Get(RowBuffer key, GetCallback callback) override {
@@ -158,6 +161,7 @@ class NyalaTableClient : public TableClient {
   const TableModel& model_;
   Table table_;
   Writer writer_;
+  ClientRole role_;
   Duration timeout_;
   std::vector<TabletLocation> tablets_;
 };
@@ -207,7 +211,7 @@ class NyalaStore : public Store {
                                                          ClientRole role) override {
     NYALA_ASSIGN_OR_RETURN(const Client client, ConnectClient(role));
     NYALA_ASSIGN_OR_RETURN(const Table table, client.OpenTable(model.spec().name, kSetupTimeout));
-    return std::make_unique<NyalaTableClient>(model, table, timeout_);
+    return std::make_unique<NyalaTableClient>(model, table, role, timeout_);
   }
 
   std::map<std::string, int64_t> GetClientCounters(ClientRole role) override {

@@ -112,6 +112,7 @@ def test_deletes_and_dropped_ranges_are_verified(run_nyala, tmp_path):
 
 def test_steady_state_is_verified_through_a_silent_loss(run_nyala, tmp_path):
     overrides = {
+        "idle_duration": 0,
         "cluster.memory_cap": 0,
         "cluster.repair_delay": 2,
         "faults.0.delay": 2,

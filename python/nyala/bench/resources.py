@@ -114,17 +114,20 @@ class ResourceMonitor:
                     executor.submit(sample_server, *server)
 
     def sample_storage(self) -> dict[str, float]:
-        """Returns the sums of STORAGE_METRICS over the tablet servers that are running."""
+        """Adds STORAGE_METRICS over the tablet servers. A stopped one adds only its counters."""
         self.sample_metrics()
         stopped = {each.address for each in self._cluster.list_processes() if each.pid is None}
         stopped |= self.paused_addresses
         with self._lock:
-            samples = [
-                usage.latest
-                for address, usage in self._usages.items()
-                if usage.role == "tserver" and address not in stopped
-            ]
-            return {name: sum(each.get(name, 0) for each in samples) for name in STORAGE_METRICS}
+            return {
+                name: sum(
+                    usage.latest.get(name, 0)
+                    for address, usage in self._usages.items()
+                    if usage.role == "tserver"
+                    and (address not in stopped or name.endswith("_total"))
+                )
+                for name in STORAGE_METRICS
+            }
 
     def summarize_usage(self, elapsed_seconds: float) -> dict[str, Any]:
         counters: Counter[str] = Counter()

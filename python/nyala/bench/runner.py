@@ -135,7 +135,11 @@ class Runner:
         if row_count := sum(table.preload_row_count for table in self._workload.tables.values()):
             self._observer.show_step(f"Loading {row_count:,} rows")
             generators.call_all("preload")
-        return setup | {"preload_seconds": time.monotonic() - start_time}
+        setup["preload_seconds"] = time.monotonic() - start_time
+        if idle_duration := self._workload.idle_duration:
+            self._observer.show_step(f"Waiting {idle_duration:g} s for compaction")
+            time.sleep(idle_duration)
+        return setup
 
     def _run_traffic(
         self,

@@ -172,6 +172,7 @@ class Workload(Section):
     name: str = ""
     description: str = ""
     seed: Count = 1
+    idle_duration: NonNegative = 0
     warmup: NonNegative = 3
     duration: Positive = 30
     cooldown: NonNegative = 5
