@@ -234,8 +234,12 @@ def test_s3_backups_resume_add_changes_and_detect_damage(client, run_nyala, tabl
     )
 
 
-def test_backups_of_release_0_3_0_restore_and_continue(client, table_name, tmp_path):
-    shutil.copytree(STORED_BACKUPS / "0.3.0", tmp_path / "backups")
+# The archive of 0.3.0 ends with an unfinished backup, whose number is not reused.
+@pytest.mark.parametrize(("release", "next_number"), [("0.3.0", 4), ("0.4.0", 3)])
+def test_backups_of_each_release_restore_and_continue(
+    client, table_name, tmp_path, release, next_number
+):
+    shutil.copytree(STORED_BACKUPS / release, tmp_path / "backups")
     archive = Archive(str(tmp_path / "backups"))
     assert verify_backup(archive).number == 2
     restore_backup(client, archive, new_names={"parcels": table_name})
@@ -246,7 +250,7 @@ def test_backups_of_release_0_3_0_restore_and_continue(client, table_name, tmp_p
     }
     expected[2] |= {"label": "changed", "count": 6, "note": None}
     assert list_rows(table) == [row for key, row in expected.items() if key not in (1, 15)]
-    assert back_up_table(client, archive, table).number == 4
+    assert back_up_table(client, archive, table).number == next_number
 
 
 @pytest.mark.parametrize("release", ["0.3.0", None])
