@@ -88,6 +88,11 @@ class Group {
   // Such a replica (damaged, or about to stop) votes and logs, but leads only if no other can.
   void SetAvoidsLeadership(bool avoids_leadership) { avoids_leadership_ = avoids_leadership; }
 
+  // At a start: the last entries of the snapshot, which a lagging member may need.
+  void RestoreAppliedEntries(Term base_term, std::vector<Entry> entries) {
+    log_.PrependEntries(base_term, std::move(entries));
+  }
+
   // Damage has destroyed records of this replica, whose log ended at `last_index`. Until its log is
   // as up to date again, it votes as if it had those entries, and does not campaign.
   void RestoreVotingState(HardState hard_state, Term last_term, LogIndex last_index) {

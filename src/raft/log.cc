@@ -2,8 +2,16 @@
 
 #include <algorithm>
 #include <iterator>
+#include <utility>
 
 namespace nyala::raft {
+
+void Log::PrependEntries(Term base_term, std::vector<Entry> entries) {
+  if (entries.empty()) return;
+  const LogIndex base_index = base_index_ - entries.size();
+  std::ranges::copy(GetEntriesFrom(base_index_ + 1), std::back_inserter(entries));
+  *this = Log(base_index, base_term, std::move(entries));
+}
 
 void Log::DropThrough(LogIndex index) {
   if (index <= base_index_) return;

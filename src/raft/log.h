@@ -53,6 +53,9 @@ class Log {
 
   Entry& Append(Entry entry) { return entries_.emplace_back(std::move(entry)); }
 
+  // `entries` end at base_index(), and follow an entry of `base_term`.
+  void PrependEntries(Term base_term, std::vector<Entry> entries);
+
   // Removes `first_index` and the entries after it.
   void TruncateFrom(LogIndex first_index) { entries_.resize(GetPosition(first_index)); }
 

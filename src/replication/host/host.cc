@@ -263,6 +263,8 @@ class AssembledHost final : public Host {
     restored->recovery() = std::move(recovery);
     NYALA_ASSIGN_OR_RETURN(HostedReplica * replica,
                            replicas_.AddReplica(std::move(restored), std::move(snapshot)));
+    replica->GetGroupForInput().RestoreAppliedEntries(recovered.unreplicated_base_term,
+                                                      std::move(recovered.unreplicated_entries));
     replica->Process();
     return absl::OkStatus();
   }

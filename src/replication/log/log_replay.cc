@@ -1,6 +1,8 @@
 #include "replication/log/log_replay.h"
 
 #include <algorithm>
+#include <iterator>
+#include <utility>
 
 #include "absl/strings/str_format.h"
 #include "base/check.h"
@@ -28,6 +30,35 @@ void KeepEntries(RecoveredReplica& replica, LogIndex first_index, LogIndex last_
   const ptrdiff_t dropped_count = get_position(first_index);
   entries.erase(entries.begin(), entries.begin() + dropped_count);
   replica.first_index += dropped_count;
+}
+
+// A lagging member then needs no copy, which a corrupt leader could not serve.
+void UpdateUnreplicatedEntries(const proto::Checkpoint& checkpoint, RecoveredReplica& replica) {
+  std::vector<raft::Entry> entries = std::exchange(replica.unreplicated_entries, {});
+  if (checkpoint.unreplicated_entry_count() == 0) return;
+  if (!replica.IsComplete()) entries.clear();
+  LogIndex last_index =
+      replica.IsComplete() ? replica.checkpoint->index() : replica.first_index - 1;
+  for (const raft::Entry& entry : replica.entries) {
+    if (last_index >= checkpoint.index()) break;
+    ++last_index;
+    raft::Entry& applied = entries.emplace_back(entry);
+    applied.is_payload_released = applied.type == raft::EntryType::kCommand;
+    if (applied.is_payload_released) applied.payload = {};
+  }
+  if (entries.empty() || last_index != checkpoint.index() ||
+      entries.back().term.value() != checkpoint.index_term()) {
+    return;
+  }
+  replica.unreplicated_base_term = Term(checkpoint.unreplicated_base_term());
+  if (entries.size() != checkpoint.unreplicated_entry_count()) {
+    // If the log has released the oldest entries, the first remaining one becomes the base.
+    const auto count = std::min<size_t>(checkpoint.unreplicated_entry_count(), entries.size() - 1);
+    const auto first = entries.end() - static_cast<ptrdiff_t>(count);
+    replica.unreplicated_base_term = std::prev(first)->term;
+    entries.erase(entries.begin(), first);
+  }
+  replica.unreplicated_entries = std::move(entries);
 }
 
 }  // namespace
@@ -150,6 +181,7 @@ void LogReplay::AddCheckpoint(wal::RecordLocation location, ByteReader& reader) 
   proto::Checkpoint checkpoint;
   ReadMessage(reader, checkpoint);
   RecoveredReplica& replica = replicas_[TabletId(checkpoint.tablet_id())];
+  UpdateUnreplicatedEntries(checkpoint, replica);
   KeepEntries(replica, checkpoint.index() + 1, checkpoint.last_index());
   replica.hard_state = {Term(checkpoint.term()), checkpoint.has_voted()};
   replica.checkpoint_location = location;

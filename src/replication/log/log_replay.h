@@ -55,6 +55,10 @@ struct RecoveredReplica {
   LogIndex commit_index = 0;
   LogIndex first_index = 0;  // Of `entries`.
   std::vector<raft::Entry> entries;
+  // The last entries up to the checkpoint's index that some member lacked, without the payloads of
+  // commands, and the term of the entry before them.
+  std::vector<raft::Entry> unreplicated_entries;
+  Term unreplicated_base_term;
 
   // Whether it has a checkpoint, and its entries continue that.
   bool IsComplete() const {

@@ -118,6 +118,10 @@ void Checkpointer::StoreCheckpoint(HostedReplica& replica, RunningSnapshot runni
   record.set_index_term(running.position.term.value());
   record.set_index_timestamp(running.position.timestamp);
   record.set_last_index(group.log().last_index());
+  if (const LogIndex base_index = group.log().base_index(); base_index < record.index()) {
+    record.set_unreplicated_entry_count(record.index() - base_index);
+    record.set_unreplicated_base_term(group.log().GetTerm(base_index).value());
+  }
   record.set_clock(environment_.hybrid_clock.GetLatestTimestamp());
   *record.mutable_configuration() = ToProto(running.position.configuration);
   record.set_state(std::move(snapshot.state));

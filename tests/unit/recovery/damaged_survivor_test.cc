@@ -1,6 +1,4 @@
 // Tablets whose most recent replicas all have a damaged extent, and their forced recoveries.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/cluster/log_damage.h"
 #include "unit/client/simulated_cluster_fixture.h"
 #include "unit/recovery/retained_directories.h"
@@ -176,9 +174,9 @@ class DamagedSurvivorTest : public SimulatedClusterFixture {
     return std::ranges::count(ReadRetainedFiles(), bytes) > 0;
   }
 
-  // Only the first voter is intact, and misses a flushed write. It returns after the others have
-  // restarted, which makes them forget the entries of that write.
-  Addresses DamageAllButALaggingReplica() {
+  // Only the first voter is intact, and misses a flushed write. It returns after the others were
+  // killed, and `restarted_count` of them have started again.
+  void DamageAllButALaggingReplica(size_t restarted_count = 2) {
     CreateFlushedTablet(/*replication_factor=*/3);
     Addresses voters = LocateId(0).voter_addresses;
     const std::string paths[] = {GetExtentPath(voters[1]), GetExtentPath(voters[2])};
@@ -191,11 +189,10 @@ class DamagedSurvivorTest : public SimulatedClusterFixture {
     std::ranges::copy(new_rows, std::back_inserter(rows_));
     world().RunFor(3s);
     for (const size_t index : {1, 2}) GetNode(voters[index]).Crash(CrashKind::kKill);
-    for (const size_t index : {1, 2}) GetNode(voters[index]).Start();
+    for (size_t index = 1; index <= restarted_count; ++index) GetNode(voters[index]).Start();
     world().RunFor(5s);
     GetNode(voters[0]).Start();
     world().RunFor(5s);
-    return voters;
   }
 
   Pairs rows_;
@@ -481,25 +478,17 @@ TEST_F(DamagedSurvivorTest, ManyRarelyReadableBlocksDoNotPreventTheRecovery) {
   EXPECT_TRUE(client().ScanSorted().value() == rows_);
 }
 
-// An expected failure: see journal/bugs/lagging-intact-replica-restores-nothing.md.
-TEST_F(DamagedSurvivorTest, KnownIssueLaggingIntactReplicaRestoresNoDamagedOne) {
+TEST_F(DamagedSurvivorTest, LaggingIntactReplicaRestoresTheDamagedOnes) {
   DamageAllButALaggingReplica();
   world().RunFor(60s);
-  ASSERT_EQ(client().GetAmount(2 * kRowCount - 1), 1);
-  const absl::StatusOr<Pairs> rows = client().ScanSorted();
-  ASSERT_TRUE(rows.ok() ? *rows == rows_ : absl::IsDataLoss(rows.status())) << rows.status();
-  const bool is_readable = rows.ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+  EXPECT_TRUE(client().ScanSorted().value() == rows_);
 }
 
-// An expected failure with the same cause.
-TEST_F(DamagedSurvivorTest, KnownIssueMajorityOfADamagedAndALaggingReplicaCommitsNothing) {
-  const Addresses voters = DamageAllButALaggingReplica();
-  GetNode(voters[2]).Crash(CrashKind::kKill);
-  const bool is_written = client().Write(Operation::kUpsert, {{2 * kRowCount, 7}}).status.ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_written), "is_written");
-  GetNode(voters[2]).Start();
-  EXPECT_THAT(client().Write(Operation::kUpsert, {{2 * kRowCount, 8}}), IsOk());
+TEST_F(DamagedSurvivorTest, MajorityOfADamagedAndALaggingReplicaCommitsAndRepairs) {
+  DamageAllButALaggingReplica(/*restarted_count=*/1);
+  ASSERT_THAT(client().Write(Operation::kUpsert, {rows_.emplace_back(2 * kRowCount, 7)}), IsOk());
+  world().RunFor(20s);
+  EXPECT_TRUE(client().ScanSorted().value() == rows_);
 }
 
 TEST_F(DamagedSurvivorTest, SecondRecoveryVerifiesTheSurvivorAgain) {
