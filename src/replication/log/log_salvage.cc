@@ -137,6 +137,7 @@ class GapTolerantReplay {
         state.set_term(std::max(state.term(), damaged.term()));
       }
       damaged = state;
+      damaged.set_can_vote_while_absent(!IsUsable(replica));
     }
     for (const auto& [tablet_id, replica] : replicas_) {
       if (!IsUsable(replica)) KeepEntriesInPool(tablet_id);

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "replication/quarantine.h"
+#include "replication/replicas/absent_voter.h"
 
 namespace nyala::replication {
 namespace {
@@ -77,9 +78,15 @@ absl::StatusOr<HostedReplica*> ReplicaSet::AddReplica(std::unique_ptr<HostedRepl
   HostedReplica* added = replica.get();
   NYALA_CHECK(replicas_.emplace(tablet_id, std::move(replica)).second, tablet_id.value());
   replica_index_.emplace(tablet_id, added);
-  const VotingStateMap& damaged = dependencies_.server_state.damaged_replicas();
-  if (const auto found = damaged.find(tablet_id);
-      found != damaged.end() && found->second.added_index() == added->group().self().added_index) {
+  VotingStateMap& damaged = dependencies_.server_state.damaged_replicas();
+  const auto found = damaged.find(tablet_id);
+  if (found != damaged.end() && found->second.can_vote_while_absent()) {
+    found->second.set_can_vote_while_absent(false);
+    proto::HostRecord record;
+    *record.add_damaged_replicas() = found->second;
+    dependencies_.log.AppendServerRecord(record);
+  }
+  if (found != damaged.end() && found->second.added_index() == added->group().self().added_index) {
     const proto::VotingState& state = found->second;
     added->GetGroupForInput().RestoreVotingState({Term(state.term())}, Term(state.last_term()),
                                                  state.last_index());
@@ -194,6 +201,8 @@ void ReplicaSet::ReceiveMessage(ServerId sender_id, const MessageHeader& header,
     SendMessage(sender_id,
                 {header.tablet_id, header.recipient_added_index, sender.added_index, header.term},
                 raft::MissingReplicaNotice{dependencies_.server_state.boot_id()});
+  } else {
+    AnswerForAbsentReplica(*this, sender_id, header, message);
   }
 }
 

@@ -1,5 +1,4 @@
 // Read errors that pass cost nothing, and a recovery uses every intact record.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/coding.h"
@@ -269,7 +268,7 @@ TEST_F(SalvageRecoveryTest, RecoveredReplicaKeepsItsTermAfterARestart) {
   }
 }
 
-TEST_F(SalvageRecoveryTest, KnownIssueReplicaWithAnUnreadableCheckpointDoesNotVote) {
+TEST_F(SalvageRecoveryTest, ReplicaWithAnUnreadableCheckpointVotesAndIsCopied) {
   AppendCommands(1);
   StoreCheckpoints();
   StoreCompactedCheckpoints();
@@ -278,9 +277,63 @@ TEST_F(SalvageRecoveryTest, KnownIssueReplicaWithAnUnreadableCheckpointDoesNotVo
   cluster_.GetNode(0).Start();
   cluster_.world().RunFor(60s);
   ASSERT_EQ(cluster_.GetCounter("log_rebuilds_total"), 1);
-  const bool has_leader = cluster_.FindLeader(kTablet).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_leader), "has_leader");
-  GTEST_SKIP() << "Known issue: a replica that is absent until its log is readable does not vote";
+  ASSERT_EQ(cluster_.FindLeader(kTablet), 2);
+  AppendCommands(1);
+  EXPECT_TRUE(cluster_.FindList(0, kTablet)->commands() == commands_);
+}
+
+TEST_F(SalvageRecoveryTest, VoteOfAnAbsentReplicaSurvivesAPowerLoss) {
+  AppendCommands(1);
+  StoreCheckpoints();
+  StoreCompactedCheckpoints();
+  for (const size_t server : {0, 1}) cluster_.GetNode(server).Crash(CrashKind::kKill);
+  cluster_.world().RunFor(10s);
+  FailReads(0, "01.wal", ReadFirstLog(0).rfind(commands_[0]), commands_[0].size());
+  simulation::SimulatedNode& node = cluster_.GetNode(0);
+  node.Start();
+  const raft::Group& group = GetReplica(cluster_, 2).group();
+  ASSERT_TRUE(cluster_.world().RunUntil([&] { return group.is_leader(); }));
+  node.Crash(CrashKind::kPowerLoss);
+  node.Start();
+  SalvagedLog log =
+      SalvageReplicas(node.disk(), "/data/current/log", SalvageMode::kProvenEntries).value();
+  EXPECT_EQ(log.replay.server().damaged_replicas.at(kTablet).term(), group.term().value());
+}
+
+TEST_F(SalvageRecoveryTest, LaggingReplicaNeedsNoCopyAfterCheckpointsAndRestartsOfTheOthers) {
+  AppendCommands(1);
+  cluster_.GetNode(2).Crash(CrashKind::kKill);
+  for (int round = 0; round < 3; ++round) {
+    cluster_.world().RunFor(10s);
+    AppendCommands(2);
+    for (const size_t server : {0, 1}) GetReplica(cluster_, server).RequestCheckpoint();
+    cluster_.world().RunFor(2s);
+    for (const size_t server : {0, 1}) cluster_.GetNode(server).Crash(CrashKind::kPowerLoss);
+    for (const size_t server : {0, 1}) cluster_.GetNode(server).Start();
+  }
+  cluster_.GetNode(2).Start();
+  ASSERT_TRUE(WaitForConvergence(cluster_));
+  EXPECT_TRUE(cluster_.FindList(2, kTablet)->commands() == commands_);
+  EXPECT_EQ(cluster_.GetCounter("copies_started_total"), 0);
+}
+
+TEST_F(SalvageRecoveryTest, AbsentReplicaElectsNoReplicaThatLacksItsEntries) {
+  AppendCommands(1);
+  StoreCheckpoints();
+  StoreCompactedCheckpoints();
+  cluster_.GetNode(2).Crash(CrashKind::kKill);
+  cluster_.world().RunFor(5s);
+  AppendCommands(1);
+  for (const size_t server : {0, 1}) cluster_.GetNode(server).Crash(CrashKind::kKill);
+  FailReads(0, "01.wal", ReadFirstLog(0).rfind(commands_[0]), commands_[0].size());
+  for (const size_t server : {0, 2}) cluster_.GetNode(server).Start();
+  cluster_.world().RunFor(60s);
+  ASSERT_TRUE(cluster_.GetHost(0).IsActive());
+  ASSERT_EQ(cluster_.GetHost(0).FindReplica(kTablet), nullptr);
+  EXPECT_EQ(cluster_.GetCounter("absent_replica_votes_total"), 0);
+  cluster_.GetNode(1).Start();
+  ASSERT_TRUE(WaitForConvergence(cluster_));
+  EXPECT_TRUE(cluster_.FindList(2, kTablet)->commands() == commands_);
 }
 
 TEST_F(SalvageRecoveryTest, EarlierDamagedLogRestoresNoCheckpointWithDeletedExtents) {
