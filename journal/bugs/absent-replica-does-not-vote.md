@@ -1,4 +1,4 @@
-# A replica with an unreadable checkpoint does not vote (open)
+# A replica with an unreadable checkpoint did not vote
 
 **Found by** a model that reviewed the fixes of the log and wrote none of the code.
 
@@ -15,3 +15,19 @@ majority for its first entry before the copy. That was too risky without time fo
 the finder lost no row that way.
 
 **Test.** `SalvageRecoveryTest.KnownIssueReplicaWithAnUnreadableCheckpointDoesNotVote` is an expected failure.
+
+## Fix
+
+`AnswerForAbsentReplica` votes from the stored term and last entry, as a replica with lost entries already did. The objection above was
+a wrong guess: the leader orders a copy after a confirmation round, not after its first commit. So the absent replica also confirms,
+and acknowledges no entry. Its votes say that its log is shorter, since a quorum of equal logs would commit them.
+
+**Trap.** The stored state outlives the replica's return for a moment, and can outlive its deletion after a crash. A vote from it
+would forget what that replica had acknowledged. So only a salvage sets `can_vote_while_absent`, and adding any replica of the tablet
+clears it first. States that an earlier release has stored never vote.
+
+**Rejected on paper.** An empty placeholder replica would be checkpointed, and count as a candidate of a forced recovery.
+
+**Tests.** `SalvageRecoveryTest`'s `ReplicaWithAnUnreadableCheckpointVotesAndIsCopied`, `VoteOfAnAbsentReplicaSurvivesAPowerLoss` and
+`AbsentReplicaElectsNoReplicaThatLacksItsEntries`. Seeds 1 to 200 with
+`--faults lost_log_records,passing_read_errors,lost_log_records_in_outage,kill,power_loss,partition` passed, with 178 such votes in 42 seeds.

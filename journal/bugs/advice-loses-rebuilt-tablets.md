@@ -18,3 +18,5 @@ other refusal advises to start every named server that still has its disk, and a
 the refusal.
 
 **Cost.** None.
+
+**Later.** [A redesign of the recovery](../decisions/recovery-retains-candidates.md) replaced this mechanism and its tests, and closed what was open here.

@@ -32,3 +32,5 @@ at a time on each server. Below feature level 3 it is refused.
 **Still open.** A join repairs all rows or none, because a segment cannot record a lost range: each read would have to check for one.
 It also compares only keys. A damaged index, a missing file, or a block of a small segment with scattered keys therefore overlaps any
 other damage. The bytes are kept, but no command reads them (`test_recovery_joins_survivors_whose_damage_partly_overlaps`).
+
+**Later.** [A redesign of the recovery](../decisions/recovery-retains-candidates.md) replaced this mechanism and its tests, and closed what was open here.

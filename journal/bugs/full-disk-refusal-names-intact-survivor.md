@@ -11,3 +11,5 @@
 **Test.** `DamagedSurvivorTest.JoinWithoutDiskSpaceNamesTheFullServer`.
 
 **Cost.** None.
+
+**Later.** [A redesign of the recovery](../decisions/recovery-retains-candidates.md) replaced this mechanism and its tests, and closed what was open here.

@@ -20,3 +20,5 @@ and a join stops retrying after its first.
 failing blocks few retries. The command then keeps refusing, and deletes nothing
 (`DamagedSurvivorTest.KnownIssueManyRarelyReadableBlocksPreventAJoin`). The tracker could keep the bytes of each successful read, but that
 needs a cache with a memory limit, and was not tried.
+
+**Later.** [A redesign of the recovery](../decisions/recovery-retains-candidates.md) replaced this mechanism and its tests, and closed what was open here.

@@ -24,3 +24,17 @@ cannot serve one either, because its applied index is below the others' `minimum
 
 **Tests,** expected to fail: `DamagedSurvivorTest.KnownIssueLaggingIntactReplicaRestoresNoDamagedOne` and
 `KnownIssueMajorityOfADamagedAndALaggingReplicaCommitsNothing`.
+
+## Fix
+
+The third design was built after all. Its risk was a wrong guess: a start need not keep all entries that the log still has. Each
+checkpoint now records how many of its entries the running server still held for a lagging member, which is usually a few or none.
+The replay keeps just those, without their payloads, so a start restores the memory use and the log's pins from before the stop.
+
+Both tests now pass, as `LaggingIntactReplicaRestoresTheDamagedOnes` and `MajorityOfADamagedAndALaggingReplicaCommitsAndRepairs`.
+`SalvageRecoveryTest.LaggingReplicaNeedsNoCopyAfterCheckpointsAndRestartsOfTheOthers` covers several checkpoints and starts.
+
+**Cost.** Two fields of a checkpoint, which earlier releases ignore.
+
+**Limit.** The entries are still given up beyond the log's limit, and by a rebuild of a damaged log. No file is deleted then, and
+`nyala replica export` reads each replica.

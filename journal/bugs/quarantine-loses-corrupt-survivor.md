@@ -22,3 +22,5 @@ candidate, and was not attempted.
 `KnownIssueCorruptQuarantinedReplicaIsNoCandidate` is the expected failure.
 
 **Cost.** A manual step, and disk space for one copy of the damaged log.
+
+**Later.** [A redesign of the recovery](../decisions/recovery-retains-candidates.md) replaced this mechanism and its tests, and closed what was open here.

@@ -44,3 +44,5 @@ again. The request has a new field, which is used only from feature level 3.
 **Still open.** A join repairs all rows or none, and cannot copy a quarantined replica. If a damaged block has a row that the older survivor lacks,
 the advice also discards the readable writes that only the damaged one has
 (`DamagedSurvivorTest.KnownIssueOlderIntactSurvivorDiscardsTheWritesOfADamagedOne`). Keeping them needs segments that record a lost range.
+
+**Later.** [A redesign of the recovery](../decisions/recovery-retains-candidates.md) replaced this mechanism and its tests, and closed what was open here.

@@ -18,3 +18,5 @@ every damaged log. That was narrowed, because a checksum mismatch does not pass,
 **Cost.** The operator must name a server whose absent replica may be older than the other candidates. When the errors end, the command
 no longer makes that server restart at once: it refuses until the server's next retry, at most 5 minutes later, or a restart by hand.
 `GetServerStatusResponse` has one more field, which 0.3.0 ignores.
+
+**Later.** [A redesign of the recovery](../decisions/recovery-retains-candidates.md) replaced this mechanism and its tests, and closed what was open here.

@@ -18,3 +18,5 @@ replica would require a quarantine although another candidate has the entries.
 
 **Cost.** With permanent errors, the operator must quarantine and name that server, also where the joined logs would have had all
 entries. `ReplicaStatus` has two more fields, which 0.3.0 ignores.
+
+**Later.** [A redesign of the recovery](../decisions/recovery-retains-candidates.md) replaced this mechanism and its tests, and closed what was open here.

@@ -16,3 +16,5 @@ Keeping it for good: read errors may end.
 failed the copy instead of the join.
 
 **Cost.** One repetition can get a refusal that is outdated.
+
+**Later.** [A redesign of the recovery](../decisions/recovery-retains-candidates.md) replaced this mechanism and its tests, and closed what was open here.

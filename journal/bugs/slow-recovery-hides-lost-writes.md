@@ -33,3 +33,5 @@ These fixes were rejected on paper, since each adds a stored format for a result
 | The masters commit the results to the catalog | They learn a result only from a response, so a survivor that restarts before any has arrived is still omitted. Only then has the operator never seen it. |
 | The survivor adds them to its identity record | That record is logged again with every summary, and would keep an entry for each rebuilt tablet. |
 | The survivor keeps them in a file | The file is not atomic with the founding checkpoint, and a silent survivor is still omitted. |
+
+**Later.** [A redesign of the recovery](../decisions/recovery-retains-candidates.md) replaced this mechanism and its tests, and closed what was open here.

@@ -53,3 +53,5 @@ has ended does not excuse the next.
 **Cost.** A corrupt replica whose copy or join has a read error is read once more, and its bad blocks repeatedly. An error in a downloaded
 copy never counts as damage, because each repetition downloads a new one. A first script put a bad block into every new file, and so was
 refused without end. The refusal now names the way out.
+
+**Later.** [A redesign of the recovery](../decisions/recovery-retains-candidates.md) replaced this mechanism and its tests, and closed what was open here.

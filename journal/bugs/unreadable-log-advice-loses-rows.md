@@ -14,3 +14,5 @@ share `FormatQuarantineAdvice`: three of a failed join, one for a corrupt most r
 **Test.** `UnreadableLogTest.AdviceForAnUnreadableCheckpointKeepsTheReadableRows`.
 
 **Cost.** The advice [lost a corrupt sole survivor](quarantine-loses-corrupt-survivor.md).
+
+**Later.** [A redesign of the recovery](../decisions/recovery-retains-candidates.md) replaced this mechanism and its tests, and closed what was open here.
