@@ -7,7 +7,7 @@
 #include "base/check.h"
 #include "base/coding.h"
 #include "proto/tserver.pb.h"
-#include "replication/host/data_directory.h"
+#include "replication/log/data_directory.h"
 #include "tserver/table_info_cache.h"
 #include "tserver/tablet.h"
 #include "tserver/tablet_call.h"

@@ -1,1 +1,1 @@
-nyala_add_library(replication nyala_replication_copy nyala_replication_health)
+nyala_add_library(replication nyala_replication_recovery nyala_replication_health)

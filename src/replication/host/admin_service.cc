@@ -3,9 +3,9 @@
 #include <functional>
 
 #include "proto/replication.pb.h"
-#include "replication/host/replica_summary.h"
 #include "replication/log/server_state.h"
 #include "replication/proto_conversion.h"
+#include "replication/recovery/replica_summary.h"
 
 namespace nyala::replication {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "replication/host/extent_verification.h"
+#include "replication/recovery/extent_verification.h"
 #include "runtime/scheduler.h"
 
 namespace nyala::replication {

@@ -4,7 +4,7 @@
 
 #include <list>
 
-#include "replication/host/extent_verification.h"
+#include "replication/recovery/extent_verification.h"
 #include "replication/replicas/replica_set.h"
 
 namespace nyala::replication {

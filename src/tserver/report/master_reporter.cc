@@ -7,7 +7,7 @@
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_format.h"
 #include "base/check.h"
-#include "replication/host/data_directory.h"
+#include "replication/log/data_directory.h"
 
 namespace nyala::tserver {
 namespace {

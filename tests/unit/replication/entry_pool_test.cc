@@ -5,7 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "replication/entry_coding.h"
-#include "replication/host/salvaged_entry_transfer.h"
+#include "replication/recovery/salvaged_entry_transfer.h"
 
 namespace nyala::replication {
 namespace {

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "proto/replication.pb.h"
-#include "replication/host/replica_retainer.h"
+#include "replication/recovery/replica_retainer.h"
 #include "replication/replicas/replica_set.h"
 #include "rpc/rpc_server.h"
 

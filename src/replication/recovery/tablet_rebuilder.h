@@ -7,9 +7,9 @@
 #include <utility>
 #include <vector>
 
-#include "replication/host/quarantine_store.h"
-#include "replication/host/recovery_preparer.h"
-#include "replication/host/replica_reconstructor.h"
+#include "replication/recovery/quarantine_store.h"
+#include "replication/recovery/recovery_preparer.h"
+#include "replication/recovery/replica_reconstructor.h"
 #include "replication/replicas/replica_set.h"
 
 namespace nyala::replication {

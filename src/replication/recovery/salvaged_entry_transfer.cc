@@ -1,4 +1,4 @@
-#include "replication/host/salvaged_entry_transfer.h"
+#include "replication/recovery/salvaged_entry_transfer.h"
 
 #include <memory>
 #include <utility>

@@ -1,4 +1,4 @@
-#include "replication/host/tablet_rebuilder.h"
+#include "replication/recovery/tablet_rebuilder.h"
 
 #include <algorithm>
 #include <functional>
@@ -6,10 +6,10 @@
 
 #include "absl/time/time.h"
 #include "base/check.h"
-#include "replication/host/replica_summary.h"
-#include "replication/host/salvaged_entry_transfer.h"
 #include "replication/log/shared_log.h"
 #include "replication/proto_conversion.h"
+#include "replication/recovery/replica_summary.h"
+#include "replication/recovery/salvaged_entry_transfer.h"
 #include "replication/replicas/checkpointer.h"
 
 namespace nyala::replication {

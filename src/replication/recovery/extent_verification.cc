@@ -1,4 +1,4 @@
-#include "replication/host/extent_verification.h"
+#include "replication/recovery/extent_verification.h"
 
 #include <algorithm>
 #include <vector>

@@ -1,4 +1,4 @@
-#include "replication/host/replica_reconstructor.h"
+#include "replication/recovery/replica_reconstructor.h"
 
 #include <functional>
 #include <utility>

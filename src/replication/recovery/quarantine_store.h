@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
-#include "replication/host/damage_cleaner.h"
 #include "replication/host_environment.h"
 #include "replication/log/log_salvage.h"
 #include "replication/quarantine.h"
+#include "replication/recovery/damage_cleaner.h"
 
 namespace nyala::replication {
 

@@ -1,10 +1,10 @@
-#include "replication/host/recovery_preparer.h"
+#include "replication/recovery/recovery_preparer.h"
 
 #include <algorithm>
 #include <utility>
 
 #include "base/check.h"
-#include "replication/host/extent_verification.h"
+#include "replication/recovery/extent_verification.h"
 #include "runtime/scheduler.h"
 
 namespace nyala::replication {

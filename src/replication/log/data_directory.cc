@@ -1,4 +1,4 @@
-#include "replication/host/data_directory.h"
+#include "replication/log/data_directory.h"
 
 #include <utility>
 

@@ -1,4 +1,4 @@
-#include "replication/host/replica_retainer.h"
+#include "replication/recovery/replica_retainer.h"
 
 #include <algorithm>
 #include <random>
@@ -10,8 +10,8 @@
 #include "absl/functional/function_ref.h"
 #include "absl/strings/str_format.h"
 #include "base/check.h"
-#include "replication/host/data_directory.h"
 #include "replication/log/damaged_logs.h"
+#include "replication/log/data_directory.h"
 #include "replication/log/log_rebuild.h"
 #include "replication/log/log_record.h"
 #include "replication/log/server_state.h"

@@ -1,4 +1,4 @@
-#include "replication/host/replica_summary.h"
+#include "replication/recovery/replica_summary.h"
 
 #include "replication/proto_conversion.h"
 

@@ -1,16 +1,16 @@
-#include "replication/host/quarantine_store.h"
+#include "replication/recovery/quarantine_store.h"
 
 #include <algorithm>
 #include <functional>
 
 #include "base/check.h"
 #include "replication/entry_coding.h"
-#include "replication/host/data_directory.h"
-#include "replication/host/extent_verification.h"
-#include "replication/host/replica_summary.h"
-#include "replication/host/salvaged_entry_transfer.h"
 #include "replication/log/damaged_logs.h"
+#include "replication/log/data_directory.h"
 #include "replication/proto_conversion.h"
+#include "replication/recovery/extent_verification.h"
+#include "replication/recovery/replica_summary.h"
+#include "replication/recovery/salvaged_entry_transfer.h"
 #include "runtime/read_retry.h"
 #include "runtime/scheduler.h"
 #include "storage/zero_filling_extent.h"

@@ -1,9 +1,9 @@
-#include "replication/host/damage_cleaner.h"
+#include "replication/recovery/damage_cleaner.h"
 
 #include <algorithm>
 
-#include "replication/host/data_directory.h"
 #include "replication/log/damaged_logs.h"
+#include "replication/log/data_directory.h"
 
 namespace nyala::replication {
 

@@ -1,0 +1,1 @@
+nyala_add_library(replication_recovery nyala_replication_copy)
