@@ -10,11 +10,11 @@
 #include "base/release.h"
 #include "proto/common.pb.h"
 #include "proto/health.pb.h"
-#include "proto/witness.pb.h"
+#include "replication/boot_validator.h"
 #include "replication/host_options.h"
 #include "replication/hybrid_clock.h"
-#include "replication/quarantine.h"
-#include "replication/replica.h"
+#include "replication/recovery_service.h"
+#include "replication/replica_registry.h"
 #include "replication/state_machine.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
@@ -25,15 +25,13 @@ namespace nyala::replication {
 
 // Used on the loop only. It registers the methods of proto/replication.proto, and keeps
 // RpcServer::SetIdentity() up to date.
-class Host {
+class Host : public ReplicaRegistry, public BootValidator, public RecoveryService {
  public:
   // Opens or creates the data directory and reads the log, blocking. An empty directory gets a new
   // server ID. So does one whose log is damaged beyond repair, after its contents are quarantined.
   static absl::StatusOr<std::unique_ptr<Host>> Open(const Runtime& runtime, HostOptions options,
                                                     rpc::RpcServer& rpc_server,
                                                     rpc::RpcClient& rpc_client);
-
-  virtual ~Host() = default;
 
   // Restores the state machines and connects to peers. Called once, before the loop runs. The host
   // is destroyed before `delegate`, and before whatever the state machines use.
@@ -66,26 +64,6 @@ class Host {
   // voters.
   virtual void SetOutOfService(bool is_out_of_service) = 0;
 
-  // Replicas.
-
-  virtual Replica* FindReplica(TabletId tablet_id) = 0;
-  virtual std::vector<TabletId> ListTablets() const = 0;  // Sorted.
-  // The tablets whose replicas were not deleted, but have their checkpoints only in a damaged log.
-  virtual std::vector<TabletId> ListAbsentTablets() const = 0;  // Sorted.
-
-  // Creates one of a new tablet's first replicas from a snapshot without extents. Does nothing if
-  // the replica exists, or was deleted during this boot. The host itself creates later replicas.
-  virtual absl::Status CreateReplica(TabletId tablet_id, const proto::Configuration& configuration,
-                                     Snapshot snapshot) = 0;
-
-  // Deletes the replica if the committed `configuration` is newer than the one that added it, and
-  // leaves it out.
-  virtual void DeleteExcludedReplica(TabletId tablet_id,
-                                     const proto::Configuration& configuration) = 0;
-
-  // Deletes the replica of a tablet whose drop is committed and sealed.
-  virtual void DeleteDroppedReplica(TabletId tablet_id) = 0;
-
   // Addresses. The host stores those of its peers, and learns new ones when they connect.
 
   virtual void SetServerAddress(ServerId server_id, const std::string& address) = 0;
@@ -100,64 +78,6 @@ class Host {
 
   // The least time between two frames to a peer. Zero unless small frames queue on their way.
   virtual Duration GetFrameInterval() const = 0;
-
-  // The rejoin check; see docs/witnesses.md. After a start, a server neither votes nor answers
-  // until its witnesses and every reachable peer have accepted its boot history, and the role has
-  // called AllowActivation().
-
-  // Called when the other role has confirmed the boot history: a majority of the masters that of a
-  // tablet server, and the reachable tablet servers that of a master.
-  virtual void AllowActivation() = 0;
-
-  // Until then an unreachable peer may be the only one that knows of a ban, so the server waits for
-  // all of its peers.
-  virtual void AllowActivationByAllPeers() = 0;
-  virtual bool IsActive() const = 0;
-  virtual std::string DescribeInactivity() const = 0;  // For the operator. Requires !IsActive().
-  virtual proto::BootHistory GetBootHistory() const = 0;
-
-  // From then on a contradiction of the boot history is no reason for RejoinAsNewServer().
-  virtual bool IsBootConfirmed() const = 0;
-
-  // Checks that `history` contains the last witnessed position that `server_id` has announced, and
-  // if so, remembers the new one.
-  virtual proto::HistoryVerdict CheckBootHistory(ServerId server_id,
-                                                 const proto::BootHistory& history) = 0;
-
-  // An operator has declared the server lost for good, so this boot does not wait for it as a
-  // witness, and bans it. A rollback that only such witnesses could expose then goes unnoticed.
-  virtual void DeclareServerLost(ServerId server_id) = 0;
-
-  // These servers may all be stopped for good at once. They are replaced as witnesses, and those
-  // without replicas, in `drained_ids`, count as lost while they do not answer.
-  virtual void SetDrainingServers(std::vector<ServerId> server_ids,
-                                  std::vector<ServerId> drained_ids) = 0;
-
-  // Makes CheckBootHistory() and every handshake refuse `server_id` for good, so that it rejoins as
-  // a new server if it returns.
-  virtual void BanServer(ServerId server_id) = 0;
-
-  virtual proto::KnownServers ListKnownServers() const = 0;
-
-  // Quarantine and forced recovery.
-
-  virtual Quarantine& GetQuarantine() = 0;
-  bool HasQuarantinedData() { return !GetQuarantine().GetDirectories().empty(); }
-
-  // Both describe a current replica, which must exist, with its entries that may never commit.
-  virtual proto::QuarantinedReplica SummarizeReplica(TabletId tablet_id) const = 0;
-  virtual absl::StatusOr<std::vector<CommittedCommand>> ListUnappliedCommands(
-      TabletId tablet_id) const = 0;
-
-  // Creates a group that supersedes that of `origin`, with this server as its only member, from a
-  // snapshot without extents. Requires that the tablet has no replica here.
-  virtual absl::Status FoundGroup(const proto::QuarantinedReplica& origin, std::string state) = 0;
-
-  // Quarantines all of the server's data, and restarts the process as a new server.
-  virtual void RejoinAsNewServer(const std::string& reason) = 0;
-
-  // Every tablet has had a leader and all of its replicas for a repair delay.
-  virtual void OnClusterHealthy() {}
 };
 
 }  // namespace nyala::replication

@@ -43,7 +43,7 @@ struct HostOptions {
   bool is_master = false;    // A data directory opens only in the role that created it.
   std::string location;      // The failure domain, if it is known.
   std::string machine_id;    // Equal for all processes under one kernel. Empty if unknown.
-  // Witnesses that an operator has declared lost for good. See Host::DeclareServerLost().
+  // Witnesses that an operator has declared lost for good. See BootValidator::DeclareServerLost().
   std::vector<ServerId> lost_witness_ids;
 
   // The unit of the slow heartbeats' intervals. See liveness/heartbeats.cc.

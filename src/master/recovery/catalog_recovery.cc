@@ -277,7 +277,7 @@ class CatalogRebuild : public std::enable_shared_from_this<CatalogRebuild> {
     origin.set_last_term(std::max(origin.last_term(), first_unused_number_));
     origin.set_last_index(std::max(origin.last_index(), first_unused_number_));
     origin.set_last_timestamp(snapshot.recovery_timestamp());
-    return host.FoundGroup(origin, snapshot.SerializeAsString());
+    return host.BootstrapGroup(origin, snapshot.SerializeAsString());
   }
 
   MasterContext& context_;

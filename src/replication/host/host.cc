@@ -226,7 +226,7 @@ class AssembledHost final : public Host {
     return DecodeCommands(first_index, group.log().GetEntriesFrom(first_index));
   }
 
-  absl::Status FoundGroup(const proto::QuarantinedReplica& origin, std::string state) override {
+  absl::Status BootstrapGroup(const proto::QuarantinedReplica& origin, std::string state) override {
     return BootstrapGroupFromState(replicas_, origin, std::move(state));
   }
 

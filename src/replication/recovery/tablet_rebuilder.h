@@ -64,7 +64,7 @@ class TabletRebuilder {
   std::map<TabletId, Rebuild> rebuilds_;
 };
 
-// See Host::BootstrapGroup().
+// See RecoveryService::BootstrapGroup().
 absl::Status BootstrapGroupFromState(ReplicaSet& replicas, const proto::QuarantinedReplica& origin,
                                      std::string state);
 

@@ -26,7 +26,7 @@ class Activation {
              const WitnessRecruiter& recruiter, VoterLister list_voters,
              IndexGetter get_configuration_index);
 
-  // See Host::AllowActivation().
+  // See BootValidator::AllowActivation().
   void AllowActivation(ActivationRule rule);
   std::string DescribeInactivity() const;
   // PositionPublisher::DescribeMissingQuorum(), or else the voters for which a start has waited for

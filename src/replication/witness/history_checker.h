@@ -17,18 +17,18 @@ class HistoryChecker {
   HistoryChecker(HostEnvironment& environment, SharedLog& log, PeerTransport& transport,
                  WitnessRecordMap recovered_positions);
 
-  // See Host::CheckBootHistory().
+  // See BootValidator::CheckBootHistory().
   proto::HistoryVerdict CheckBootHistory(ServerId server_id, const proto::BootHistory& history);
 
   // The highest witnessed offset that this boot of the server has announced, or zero.
   uint64_t GetAnnouncedOffset(ServerId server_id, BootId boot_id) const;
 
-  // See Host::BanServer().
+  // See BootValidator::BanServer().
   void BanServer(ServerId server_id);
   bool IsBanned(ServerId server_id) const;
   absl::btree_set<ServerId> ListBannedServers() const;
 
-  // See Host::DeclareServerLost().
+  // See BootValidator::DeclareServerLost().
   void DeclareServerLost(ServerId server_id) { lost_server_ids_.insert(server_id); }
   const absl::btree_set<ServerId>& lost_server_ids() const { return lost_server_ids_; }
 

@@ -73,7 +73,7 @@ class PositionPublisher {
   // Starts a change of witnesses, which ends once the old and the new ones have synced it.
   void ChangeWitnesses(MemberList members);
 
-  // See Host::SetDrainingServers().
+  // See BootValidator::SetDrainingServers().
   void SetDrainingServers(std::vector<ServerId> server_ids, std::vector<ServerId> drained_ids) {
     draining_server_ids_ = std::move(server_ids);
     drained_server_ids_ = std::move(drained_ids);
