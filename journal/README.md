@@ -1,0 +1,401 @@
+# Journal
+
+Each entry was written when its decision was made or its bug was fixed. It has the options, the measurements and the
+wrong guesses, and describes the code of that time. The [manual](../README.md#documentation) describes today's.
+
+## Decisions
+
+- [Early suspicion, by a few monitors](decisions/adaptive-failure-detection.md)
+- [jemalloc in nyalad](decisions/allocator.md)
+- [The baseline](decisions/baseline.md)
+- [The shared log is the only mutable file](decisions/checkpoints-in-the-log.md)
+- [The client's CPU per row](decisions/client-cpu-per-row.md)
+- [How a client leaves a failed server](decisions/client-failover.md)
+- [Scan requests and lookups with many tablets](decisions/client-requests-at-scale.md)
+- [Order and timeouts of a client's writes](decisions/client-write-ordering.md)
+- [The cluster check at 2 million tablets](decisions/cluster-check.md)
+- [Compaction is paced by the flush rate](decisions/compaction-pacing.md)
+- [Size tiers, a garbage estimate, and history that is never merged with live rows](decisions/compaction-policy.md)
+- [The cost of the correctness fixes](decisions/cost-of-correctness-fixes.md)
+- [DDL that cannot take the cluster down](decisions/ddl-limits.md)
+- [The stages of a DDL operation](decisions/ddl-stages.md)
+- [A delay-based window for copies and scans](decisions/delay-window.md)
+- [Pacing background disk transfers](decisions/disk-pacing.md)
+- [Disk space](decisions/disk-space.md)
+- [The descriptor table is sized at the start](decisions/event-loop-stalls.md)
+- [Serving before the term's first entry commits](decisions/failover-steps.md)
+- [Failure detection and elections without per-group heartbeats](decisions/failure-detection.md)
+- [Rolling upgrades through feature levels](decisions/feature-levels.md)
+- [Reading users' files](decisions/file-import.md)
+- [The first scan of new rows](decisions/first-scans.md)
+- [Flight SQL and write callbacks](decisions/flight-sql.md)
+- [The Flink sink defers a changelog to its checkpoint, and does not interpret retractions](decisions/flink-retractions.md)
+- [Scans that followers serve](decisions/follower-scans.md)
+- [Pacing small frames](decisions/frame-pacing.md)
+- [Failover at 400,000 rows/s on one machine](decisions/full-load-failover.md)
+- [Gets fail with a live majority once too few witnesses answer](decisions/get-needs-witnesses.md)
+- [Gray failures on real machines](decisions/gray-failure-runs.md)
+- [One health verdict, and pages that ask on demand](decisions/health-verdict.md)
+- [Hedged and relayed requests](decisions/hedged-requests.md)
+- [The history test](decisions/history-test.md)
+- [The CPU of an idle server with 32 peers](decisions/idle-heartbeats.md)
+- [The Java client and its connectors](decisions/java-client.md)
+- [Repairing a large tablet under full load](decisions/large-tablets.md)
+- [The leader resolves writes to full rows](decisions/leader-evaluates-writes.md)
+- [How the load generator checks its answers](decisions/load-generator.md)
+- [Scanning 1,900,000 nearly empty tablets](decisions/location-cache.md)
+- [Repairing a damaged log](decisions/log-repair.md)
+- [A master's cost follows changes](decisions/master-change-cost.md)
+- [The leader master's loop at 200,000 tablets](decisions/master-loop-cost.md)
+- [A recovery of the masters needs every tablet server, or bans it](decisions/master-recovery-needs-every-server.md)
+- [Commands across a cut link](decisions/master-relay.md)
+- [What the master stores, and how it finds work](decisions/master-view.md)
+- [Part of the memory limit stays outside the budgets](decisions/memory-limit.md)
+- [Marks are computed by the first scan, not by the flush](decisions/merge-on-first-read.md)
+- [Merge on write, and columnar copies of memtables](decisions/merge-on-write.md)
+- [The metrics library](decisions/metrics.md)
+- [Name resolution and hosts with several addresses](decisions/name-resolution.md)
+- [Exporting a damaged replica offline](decisions/offline-export.md)
+- [One event loop per server](decisions/one-event-loop.md)
+- [Back pressure starts in the client's window, and large requests wait in their sockets](decisions/overload.md)
+- [200 servers on each machine](decisions/packed-servers.md)
+- [Packets and syncs per row](decisions/packets-per-row.md)
+- [Bulk file traffic stays out of the page cache](decisions/page-cache.md)
+- [Placement with bounded peer sets](decisions/placement.md)
+- [Planted bugs](decisions/planted-bugs.md)
+- [Wake-ups in a point read](decisions/point-reads.md)
+- [The event loop and RPC](decisions/process-runtime.md)
+- [The Python client: conversions and pushdown](decisions/python-client.md)
+- [Quarantine, and recovery from it](decisions/quarantine.md)
+- [Evaluating queries on the servers](decisions/query-pushdown.md)
+- [Cost of scans, point reads and location lookups](decisions/read-path.md)
+- [A forced recovery takes the newest replica, and retains the others](decisions/recovery-retains-candidates.md)
+- [Write latency during a repair](decisions/repair-latency.md)
+- [Creating and deleting replicas safely](decisions/replica-identity.md)
+- [Checks that were weakened after they failed](decisions/restored-checks.md)
+- [A restore that no reachable witness has seen](decisions/restored-files.md)
+- [Retry records live in each tablet, and are pruned lazily](decisions/retry-records.md)
+- [Names that pass to another column or table](decisions/reused-names.md)
+- [Rolling ranges, and bucket counts per range](decisions/rolling-ranges.md)
+- [One row encoding from the client to the memtable](decisions/row-encoding.md)
+- [What only showed with hundreds and thousands of servers](decisions/scale-runs.md)
+- [Witnesses, early suspicion and demotion at 300 and 3,000 servers](decisions/scale-with-witnesses.md)
+- [Cache misses, batches and copies in scans](decisions/scan-cache-misses.md)
+- [Copies, cold passes and page widths in scans](decisions/scan-copies.md)
+- [Scheduling groups](decisions/scheduler.md)
+- [Memtable and segment layout, and what each tuning step gained](decisions/segment-format.md)
+- [Leadership follows health](decisions/server-health.md)
+- [A dying server closes its sockets before its memory is freed](decisions/socket-closure-at-death.md)
+- [The fixed cost of a SQL statement](decisions/sql-fixed-cost.md)
+- [Keeping leaderships where they are on noisy and saturated machines](decisions/stability-at-scale.md)
+- [The late write of a superseded Flink or Spark attempt overwrote newer rows](decisions/superseded-attempts.md)
+- [What grows in 15 minutes of ingest](decisions/sustained-ingest.md)
+- [Creating 2,000,000 tablets](decisions/tablet-creation.md)
+- [Mutual TLS](decisions/tls.md)
+- [Version columns, scans of changes, and backups](decisions/versions-and-changes.md)
+- [The write-ahead log: torn tails, recycling and prewriting](decisions/wal-design.md)
+- [Witnessing a write before acknowledging it](decisions/witnesses.md)
+- [Writes wait for memory, oldest first, and refusals are paced](decisions/write-admission.md)
+- [Where a `freight` row's CPU time goes](decisions/write-path-profile.md)
+
+## Bugs
+
+- [A replica with an unreadable checkpoint does not vote (open)](bugs/absent-replica-does-not-vote.md)
+- [A refusal's advice removed the only replica of rebuilt tablets](bugs/advice-loses-rebuilt-tablets.md)
+- [An alteration expired a snapshot within `history_retention`](bugs/alteration-expires-valid-snapshot.md)
+- [An alteration skipped a tablet that a repeated recovery then rebuilt](bugs/alteration-skips-recoverable-tablet.md)
+- [An alteration skipped a tablet with one voter and one learner](bugs/alteration-skips-tablet-with-learner.md)
+- [The audit log omitted refused roles and accepted repetitions](bugs/audit-log-omits-requests.md)
+- [The audit](bugs/audit.md)
+- [A backup that ran across a forced recovery completed, but could not be restored](bugs/backup-across-recovery-cannot-be-restored.md)
+- [A backup during a restore became its source](bugs/backup-during-restore-replaces-source.md)
+- [An unfinished backup failed after two columns exchanged their names](bugs/backup-fails-after-column-swap.md)
+- [A backup never finished if a range was replaced while it was planned](bugs/backup-fails-after-range-replacement.md)
+- [A backup mixed rows from before and after a forced recovery](bugs/backup-mixes-rows-across-recovery.md)
+- [A backup failed if a column was renamed or dropped while it was planned](bugs/backup-planning-fails-during-rename.md)
+- [A restored table revived a deleted key](bugs/backup-revives-deleted-key.md)
+- [Backups failed again and again in plain use](bugs/backups-that-keep-failing.md)
+- [Brief read errors marked every replica as corrupt for good](bugs/brief-read-errors-stop-repair.md)
+- [A read with a short timeout reported `DataLoss` although two replicas were intact](bugs/brief-read-reports-data-loss.md)
+- [The values of the lowest bucket were not grouped](bugs/bucket-near-minimum.md)
+- [Concurrent bulk inserts deposed their leader](bugs/bulk-inserts-depose-leader.md)
+- [A comma in the first quoted name counted as padding](bugs/byte-order-mark-strips-cell-spaces.md)
+- [A C or Java condition was read in the units of a dropped column](bugs/c-scan-stale-condition.md)
+- [`cluster check` passed although two masters were full](bugs/check-misses-full-masters.md)
+- [`cluster check` reported a refused certificate or role as a fault of the cluster](bugs/check-reports-refusal-as-outage.md)
+- [Closing a client left a scan's read blocked forever](bugs/close-hangs-scan-read.md)
+- [`--create` read codes as dates, and time ranges as UTC offsets](bugs/codes-inferred-as-times.md)
+- [Two concurrent drains were both accepted](bugs/concurrent-drains-leave-too-few-servers.md)
+- [A replay revived a deleted row in a mirror or a copy](bugs/copies-lose-delete-versions.md)
+- [A copy that was larger than the free space was repeated without end](bugs/copy-larger-than-free-space.md)
+- [Recoveries from a copy without a timestamp overflowed the schema numbers](bugs/copy-without-timestamp-overflows-schema-numbers.md)
+- [`cluster recover` did not say that its survivor was corrupt](bugs/corrupt-survivor-is-not-reported.md)
+- [`--create` stored dates that match `--date-format` as text](bugs/create-ignores-date-format.md)
+- [An export's escaped header could not be imported](bugs/csv-export-header-escaped.md)
+- [A CSV directory was refused if it supplied a key column](bugs/csv-partition-key-refused.md)
+- [Ctrl-C did not interrupt a writer that threads share](bugs/ctrl-c-shared-writer.md)
+- [A cut link between a leader and the only spare server blocked repair](bugs/cut-link-to-spare-blocked-repair.md)
+- [A damaged log delayed a start by minutes, and SIGTERM did not end it](bugs/damaged-log-delays-start.md)
+- [A flipped bit in a manifest restored wrong rows](bugs/damaged-manifest-restores-wrong-rows.md)
+- [A tablet that was rebuilt from a damaged survivor kept one replica](bugs/damaged-survivor-is-never-replicated.md)
+- [A forced recovery deleted damaged survivors that had the missing rows](bugs/damaged-survivors-are-deleted.md)
+- [A data row was taken for the header](bugs/data-row-taken-as-header.md)
+- [A time in `--date-format` was stored as midnight](bugs/date-format-drops-time.md)
+- [One import read `2.500` as 2500 in one file and as 2.5 in the next](bugs/decimal-separator-differs-by-file.md)
+- [`cluster recover` failed on a survivor that deferred applying](bugs/deferred-apply-aborts-recovery.md)
+- [Deleted rows kept their space on a quiet server](bugs/deleted-rows-keep-space.md)
+- [A client with a round trip above 200 ms could never connect](bugs/distant-client-cannot-connect.md)
+- [Servers with a round trip of 800 ms elected no leader](bugs/distant-servers-elect-no-leader.md)
+- [Documented forms were refused, or not pushed down](bugs/documented-filters-refused.md)
+- [Month-first dates with dots were stored with day and month exchanged](bugs/dotted-month-first-dates-swapped.md)
+- [Any stopped server made short rolling ranges reject current rows](bugs/down-server-delays-rolling-ranges.md)
+- [A server that is down while the masters are replaced keeps them as witnesses (open)](bugs/down-server-keeps-removed-witnesses.md)
+- [A drain released a disk with the only replicas of an omitted range](bugs/drain-ignores-omitted-replicas.md)
+- [A drain reported success while the server held replicas](bugs/drain-succeeds-after-address-change.md)
+- [Retired servers stopped the expiry of ranges](bugs/drained-servers-stop-range-expiry.md)
+- [Elections stalled while one server was cut off and another was slow](bugs/elections-stalled-in-partial-partition.md)
+- [Stored text reached the terminal through error messages](bugs/error-prints-terminal-escapes.md)
+- [A server whose reserve had run out could not be started](bugs/exhausted-reserve-blocks-start.md)
+- [One unavailable tablet stopped the rolling ranges](bugs/expired-range-stops-rolling.md)
+- [A server whose flushes failed blocked its tablets](bugs/failing-flush-blocks-writes.md)
+- [Simulator seeds that still fail](bugs/failing-simulator-seeds.md)
+- [The files of one import disagreed silently](bugs/files-disagree-silently.md)
+- [Finalization relied on old heartbeats, and returned before the servers stored the level](bugs/finalization-is-not-a-barrier.md)
+- [The first hash bucket never freed deleted rows](bugs/first-hash-bucket-keeps-garbage.md)
+- [The first table was refused just after `cluster init`](bugs/first-table-refused-after-init.md)
+- [Read errors at a start dropped intact log records for good](bugs/flaky-reads-at-boot-lose-rows.md)
+- [Parameters of `nyala serve` got wrong types and values](bugs/flight-parameters-changed-values.md)
+- [A Flink checkpoint completed after a failed write](bugs/flink-checkpoint-passes-failed-write.md)
+- [A compiled Flink plan bypassed the refusal of mini-batches](bugs/flink-compiled-plan-leaves-stale-row.md)
+- [The Flink SQL sink applied an update as a delete and an insert](bugs/flink-filtered-update-deletes-row.md)
+- [A left join loses its left row](bugs/flink-left-join-loses-left-row.md)
+- [A parallel Flink join deleted the rows of a table with a version column](bugs/flink-parallel-join-loses-rows.md)
+- [A Flink replay leaves rows that the query has retracted](bugs/flink-replay-leaves-stale-rows.md)
+- [The Flink sink deleted a row whose update was still to come](bugs/flink-retraction-released-early.md)
+- [A skipped row cancelled the delete before it](bugs/flink-skipped-row-cancels-delete.md)
+- [Rows that a tablet refused were reported as invalid values](bugs/flink-skips-valid-rows.md)
+- [An aligned checkpoint splits an update that a source emits as two records](bugs/flink-source-splits-update.md)
+- [A running Flink job erased a column that was added after its start](bugs/flink-update-erases-added-column.md)
+- [A watermark or a savepoint separated the two records of a Flink update](bugs/flink-watermark-splits-update.md)
+- [An import rounded `1000000100` to the `float32` 1000000128](bugs/float-import-rounds-whole-numbers.md)
+- [A follower's backlog took its server's memory](bugs/follower-backlog-takes-memory.md)
+- [A forced recovery applied replaced entries, and printed a false time](bugs/forced-recovery-applies-replaced-entries.md)
+- [`cluster recover` chose a stale or a damaged survivor](bugs/forced-recovery-chooses-wrong-survivor.md)
+- [Three cases in which `cluster recover` left a table unusable](bugs/forced-recovery-dead-ends.md)
+- [A forced recovery lost rows of which an intact record existed](bugs/forced-recovery-ignores-intact-entries.md)
+- [The fourth audit](bugs/fourth-audit.md)
+- [A join without disk space advised to stop the intact survivor](bugs/full-disk-refusal-names-intact-survivor.md)
+- [Open: a full follower and a dead server stop scans, drops and repair](bugs/full-follower-blocks-drop-and-repair.md)
+- [Overwritten rows filled the disks for good](bugs/garbage-keeps-disk-full.md)
+- [A garbled sector in progress destroyed earlier writes](bugs/garbled-sector-loses-write.md)
+- [A get outside all ranges kept an outdated schema](bugs/get-outside-ranges-keeps-old-schema.md)
+- [The reproduction `host_addresses` hung at its last step](bugs/host-addresses-script-hangs.md)
+- [Without a leader master, an idle client could not use an altered table](bugs/idle-client-fails-in-master-outage.md)
+- [Invalid UTF-8 in an ignored Parquet column gave a traceback](bugs/ignored-parquet-column-not-utf8.md)
+- [An import hung instead of reporting a read error](bugs/import-hangs-before-read-error.md)
+- [`--create` took version numbers for dates](bugs/import-reads-versions-as-dates.md)
+- [The import's checks refused ordinary files, or made numbers text](bugs/import-refuses-ordinary-files.md)
+- [Incremental backups after lost writes were wrong](bugs/incremental-backup-after-forced-recovery.md)
+- [INT96 beside a categorical column was refused](bugs/int96-with-categorical-refused.md)
+- [Blocks that failed most reads prevented a forced recovery](bugs/intermittent-blocks-refuse-recovery.md)
+- [DuckDB's Arrow export changed values](bugs/interval-result-overflow.md)
+- [An isolated leader master heard from some servers only after 15 s](bugs/isolated-leader-master-hears-late.md)
+- [A server that reached only the masters counted as healthy](bugs/isolated-server-reported-healthy.md)
+- [A closed Java client kept its thread and file descriptors](bugs/java-closed-clients-abort-jvm.md)
+- [`Condition.in` did not follow SQL's logic](bugs/java-negated-in-condition.md)
+- [Java and C could not tell that an unknown outcome was final](bugs/java-retry-never-ends.md)
+- [The Java client replaced surrogates and truncated times](bugs/java-values-changed-silently.md)
+- [A blocking write of a shared Java table outlasted its timeout](bugs/java-write-exceeds-timeout.md)
+- [JDBC shifts timestamps in a JVM outside UTC](bugs/jdbc-timestamps-shift-outside-utc.md)
+- [JDBC truncates a number that an integer parameter cannot hold](bugs/jdbc-truncates-integer-parameters.md)
+- [A join wrote long keys into its indexes](bugs/join-keeps-long-index-keys.md)
+- [A server that was probed while it joined became a witness only a second later](bugs/joining-server-is-no-witness.md)
+- [The JSON key `_id` replaced `id`](bugs/json-key-overwrites-column.md)
+- [Numbers in nested JSON were rounded](bugs/json-nested-number-rounded.md)
+- [The JSON number 1.125 became 1125](bugs/json-number-read-as-thousands.md)
+- [An unreadable Parquet column was not named](bugs/k20-null-fixed-size-array.md)
+- [Nested Parquet times were changed](bugs/k5-nested-parquet-times.md)
+- [The restore of an old backup wanted a range for every interval since](bugs/keep-expired-restore-fills-gap.md)
+- [`file_id` collided with the generated key](bugs/keyless-file-id-column.md)
+- [A file without a key got the wrong delimiter](bugs/keyless-wrong-delimiter.md)
+- [A lagging intact replica restores no damaged one](bugs/lagging-intact-replica-restores-nothing.md)
+- [A catalog above 256 MiB could not be listed or copied](bugs/large-catalog.md)
+- [A merge wrote a large default once per row](bugs/large-default-fills-disk.md)
+- [Open: one large row exceeds a small memory limit](bugs/large-row-exceeds-memory-limit.md)
+- [A stale client's batch was rejected for its size after columns were added](bugs/large-write-after-added-columns.md)
+- [`3.750` depended on its block](bugs/last-row-thousands-separator.md)
+- [A late refusal did not say that rows were stored](bugs/late-refusal-leaves-partial-import.md)
+- [A stalled restore overwrote the published table](bugs/late-restore-shard-overwrites-rows.md)
+- [A later recovery of the masters reserved a lower schema number](bugs/later-recovery-reserves-lower-schema-number.md)
+- [A leader master that reached no tablet server stopped DDL and repair](bugs/leader-master-cut-from-tablet-servers.md)
+- [Pushdown from pyarrow and Polars changed results](bugs/library-pushdown-changed-results.md)
+- [A scan with a limit gave other rows each time](bugs/limit-scan-repetition.md)
+- [`nyala local start` accepted the servers of another directory](bugs/local-start-uses-other-cluster.md)
+- [Damage near an election cost a tablet all later entries](bugs/log-damage-near-election.md)
+- [Two kinds of documented log damage were not repaired](bugs/log-damage-within-limits.md)
+- [Long keys exceeded the memory limit](bugs/long-keys-exceed-memory-limit.md)
+- [A write that was encoded for a lost alteration changed another column](bugs/lost-alteration-changes-another-column.md)
+- [Servers that a recovery had named still acknowledged writes](bugs/lost-servers-acknowledge-writes.md)
+- [The lowest allowed dependency versions were never tested](bugs/lowest-dependency-versions.md)
+- [Maintenance mode ended a drain](bugs/maintenance-cancels-drain.md)
+- [A server in maintenance mode was handed leaderships](bugs/maintenance-server-got-leaderships.md)
+- [A leader master was demoted by a report that lasted one evaluation](bugs/master-demoted-for-one-evaluation.md)
+- [`master recover` dropped a table whose replica was in an unreadable log](bugs/master-recover-drops-absent-replica.md)
+- [Memtables kept an empty disk full](bugs/memtables-keep-empty-disk-full.md)
+- [A leader exited when a log file was missing](bugs/missing-log-file-stops-leader.md)
+- [Masters that had moved formed no group](bugs/moved-masters-form-no-group.md)
+- [A new leader served no table while its flushes hung](bugs/new-leader-waits-for-hung-flush.md)
+- [A new scan was refused as older than a finished alteration](bugs/new-scan-refused-after-column-swap.md)
+- [pyarrow's number parsers wrapped or crashed](bugs/number-overflow-wraps.md)
+- [A NumPy time in units of 10 s was stored as another time](bugs/numpy-datetime-multiplier.md)
+- [A backup did not end if one key was deleted very often](bugs/often-deleted-key-blocks-backup.md)
+- [An omitted range shared a schema version and a column ID with a later alteration](bugs/omitted-range-shares-schema-version.md)
+- [The rows of a range that a recovery of the masters had omitted could not be read](bugs/omitted-rows-cannot-be-read.md)
+- [A tablet that a recovery of the masters had omitted served again after a restart](bugs/omitted-tablet-serves-after-restart.md)
+- [Read errors at a start left a replica with deleted extents](bugs/outdated-checkpoint-after-read-errors.md)
+- [What the code assumes about systems and libraries](bugs/outside-assumptions.md)
+- [Exports shared a temporary file, and reset the mode](bugs/overlapping-exports-mix-snapshots.md)
+- [An overload or a restart demoted healthy servers](bugs/overload-demoted-healthy-servers.md)
+- [pandas objects were still coerced to one type](bugs/pandas-index-and-series-coerced.md)
+- [Parquet bytes became Base64 in a `string` column](bugs/parquet-bytes-stored-as-base64.md)
+- [`import --create` dropped parts of an exported definition](bugs/parquet-export-loses-definition.md)
+- [A small Parquet file needed gigabytes](bugs/parquet-import-memory.md)
+- [Invalid UTF-8 in a Parquet string ended an import with a traceback](bugs/parquet-invalid-utf8-traceback.md)
+- [Parquet text of the type `string_view` could not be imported into a number column](bugs/parquet-string-view-not-parsed.md)
+- [A pause stopped a server that was committing](bugs/pause-stops-committing-server.md)
+- [A Polars column of UUIDs was stored as addresses](bugs/polars-object-column.md)
+- [A replica never applied again after its copy was postponed](bugs/postponed-copy-pauses-apply.md)
+- [No recovery from a power loss after a long network outage](bugs/power-loss-after-network-outage.md)
+- [Release 0.2.0 started on an upgraded directory](bugs/previous-release-opens-upgraded-directory.md)
+- [Python changed values on their way to a column](bugs/python-values-converted-silently.md)
+- [The advice for an unreadable log lost a corrupt sole survivor](bugs/quarantine-loses-corrupt-survivor.md)
+- [A server exited after it had quarantined its data on a full disk](bugs/quarantine-on-full-disk-exits.md)
+- [A comma in a quoted column name made the import strip the cells' leading spaces](bugs/quoted-name-strips-cell-spaces.md)
+- [A replica that missed a longer retention discarded history](bugs/raised-retention-on-lagging-replica.md)
+- [The drop of a healthy range waited for another range](bugs/range-drop-needs-other-range.md)
+- [A range's drop had a lower timestamp than an earlier write](bugs/range-drop-precedes-write.md)
+- [A transient read error made a recovery advise discarding the most recent survivor](bugs/read-error-condemns-survivor.md)
+- [The read-only SQL created objects and wrote files](bugs/read-only-sql-had-effects.md)
+- [A failed stream looked complete, or lost its exception](bugs/reader-ends-after-error.md)
+- [A reader's requests moved the cluster's timestamps](bugs/reader-moves-cluster-timestamps.md)
+- [A forced recovery lost the record of a range's drop](bugs/rebuilt-tablet-loses-drop-record.md)
+- [Damage to the last second of a log quarantined intact tablets](bugs/recent-log-damage-stops-other-tablets.md)
+- [A forced recovery deleted an unreadable replica of a server that was not named](bugs/recover-deletes-absent-replica.md)
+- [A forced recovery deleted unreadable entries of a server that was not named](bugs/recover-deletes-unreadable-entries.md)
+- [A forced recovery ignored a replica whose log had been unreadable](bugs/recover-ignores-absent-replica.md)
+- [A recovery of the masters gave a table the name and columns of one that never existed](bugs/recovery-applies-uncommitted-creation.md)
+- [After a recovery of the masters, a repeated scan gave other rows](bugs/recovery-forgets-history.md)
+- [`master recover` founded a second group beside a running one](bugs/recovery-ignores-running-majority.md)
+- [A second recovery, or a rollback of the catalog, reused IDs](bugs/recovery-reuses-ids.md)
+- [After a recovery of the masters, two schemas had the same version](bugs/recovery-reuses-schema-version.md)
+- [A recovery of the masters revived a replaced retention](bugs/recovery-revives-rolling-retention.md)
+- [A recovery of the masters selected the wrong tablets, and the others kept serving](bugs/recovery-selects-wrong-tablets.md)
+- [A missing extent file passed its recheck, which delayed the repair](bugs/recurring-corruption-delays-repair.md)
+- [A recycled log file was taken for the log's end](bugs/recycled-log-file-taken-for-the-end.md)
+- [Row errors filled the retry records, the memory and the checkpoints](bugs/rejected-rows-fill-retry-records.md)
+- [A relay answered probes, but could not forward a scan](bugs/relay-needs-a-new-connection.md)
+- [A dead master stayed a witness after its removal (fixed for masters, open for tablet servers)](bugs/removed-dead-master-stays-witness.md)
+- [Removed masters stayed witnesses](bugs/removed-masters-stay-witnesses.md)
+- [After 10,000 DDL calls, every rename hid the table's history](bugs/rename-hides-history.md)
+- [A SQL statement read a table that had been renamed away](bugs/renamed-table-read-after-swap.md)
+- [Repair had no guaranteed share on saturated loops](bugs/repair-starved-on-saturated-loops.md)
+- [The spelling of a path changed a file's ID](bugs/repeated-import-duplicates-rows.md)
+- [A range that a repeated recovery brought back kept its old schema](bugs/repeated-recovery-keeps-old-schema.md)
+- [A replaced replica counted as absent again after a restart](bugs/replaced-replica-stays-absent.md)
+- [A test killed masters before they had chosen their witnesses](bugs/restart-before-witnesses-are-chosen.md)
+- [A replica that was being restored kept every new write in memory](bugs/restoration-exceeds-memory-limit.md)
+- [A restore could not finish while one of three servers was down](bugs/restore-needs-three-live-servers.md)
+- [A restore's progress table had one replica](bugs/restore-progress-has-one-replica.md)
+- [No backup could be restored at feature level 1](bugs/restore-refused-before-finalization.md)
+- [Two boots of one server counted in two majorities](bugs/restored-copy-gives-stale-gets.md)
+- [A restored replica forgot its term and vote](bugs/restored-replica-forgets-its-term.md)
+- [A restored table showed its half-loaded past](bugs/restored-table-shows-partial-history.md)
+- [A backup of all tables completed one of a single table](bugs/resumed-backup-omits-tables.md)
+- [A long `history_retention` lost a millisecond](bugs/retention-loses-a-millisecond.md)
+- [A retry read the caller's buffers again](bugs/retry-reads-reused-buffer.md)
+- [A repeated recovery of the masters dropped a column that had been written since](bugs/returning-range-drops-written-column.md)
+- [A backup took tablets from a deleted one with its number](bugs/reused-backup-number-mixes-snapshots.md)
+- [After a column's name is reused, an idle client's tokens needed the leader master](bugs/reused-column-name-needs-leader-master.md)
+- [Rollbacks that lost writes while a majority of the tablet survived](bugs/rollback-of-machine-loses-writes.md)
+- [A long-lived client lacked the future ranges in a master outage](bugs/rolling-ranges-in-master-outage.md)
+- [Empty ranges hid the ranges that a recovery had omitted](bugs/rolling-ranges-shadow-omitted-ranges.md)
+- [A scan of changes never ended if one key was written often](bugs/scan-changes-hot-key-hang.md)
+- [A scan missed writes after a copy in place](bugs/scan-misses-write-after-copy.md)
+- [A scan could not be read again after a column was added or renamed](bugs/scan-reread-after-alteration.md)
+- [The wait for a newer schema ignored the call's timeout](bugs/schema-wait-ignores-timeout.md)
+- [The second audit](bugs/second-audit.md)
+- [A backup failed, or left a range out, after it had read all of the rows](bugs/second-checksum-fails-read-backup.md)
+- [A second recovery of the masters repeated a schema version and a column ID](bugs/second-recovery-repeats-schema-numbers.md)
+- [A second forced recovery skipped the verification of its survivor](bugs/second-recovery-skips-verification.md)
+- [One statement ended `nyala serve` for all users](bugs/serve-crashes-on-one-statement.md)
+- [One machine's wrong clock had a vote for each of its servers](bugs/shared-clock-has-several-votes.md)
+- [Short-lived clients cut everybody's retry records to 30 s](bugs/short-lived-clients-fill-retry-records.md)
+- [Two connection failures did not name their cause](bugs/silent-connection-failures.md)
+- [The simulator lost no third witness](bugs/simulated-witness-loss.md)
+- [What the simulator found](bugs/simulation-findings.md)
+- [A slow failed join did not show its refusal](bugs/slow-failed-join-hides-its-refusal.md)
+- [A slow link carried the same bytes until the call failed](bugs/slow-link-resends.md)
+- [A forced recovery that took over 5 s did not report the tablets that it had rebuilt](bugs/slow-recovery-hides-lost-writes.md)
+- [A slow page of a query was restarted until the scan timed out](bugs/slow-scan-page-restarts.md)
+- [A reader's small request exceeded the memory limit](bugs/small-request-exceeds-memory-limit.md)
+- [A scan of the time before an upgrade gives other rows](bugs/snapshot-before-upgrade-gives-other-rows.md)
+- [A later write landed inside a snapshot](bugs/snapshot-timestamp-not-fenced.md)
+- [The loss of a sole master and of one of three tablet servers stops writes (open)](bugs/sole-master-and-server-stop-writes.md)
+- [Spark refused `min` and `max` of a view's `VARCHAR` column](bugs/spark-aggregates-varchar.md)
+- [Spark's shared client outlived its cluster](bugs/spark-client-keeps-former-cluster.md)
+- [Spark discarded the options `operation` and `timestamp`](bugs/spark-discarded-options.md)
+- [Spark filtered a replaced column by the rules of the old type](bugs/spark-filters-replaced-column.md)
+- [Spark pushed down sums and dates that were not equivalent](bugs/spark-inexact-pushdown.md)
+- [Dates in Spark's legacy calendar were shifted](bugs/spark-legacy-calendar-dates.md)
+- [Spark refused an insert into a column named `operation`](bugs/spark-operation-column-refused.md)
+- [A Spark append erased the columns that it lacked](bugs/spark-partial-append-nulls.md)
+- [Spark pushed down more than the servers accept](bugs/spark-pushdown-exceeds-limits.md)
+- [A Python UDF over a Spark scan got the rows of another batch](bugs/spark-python-udf-wrong-rows.md)
+- [Spark queries mixed snapshots, or read old ones](bugs/spark-snapshots.md)
+- [Spark ignored `timestamp` on a view of SQL text](bugs/spark-text-view-ignores-timestamp.md)
+- [A write to a Spark view lost explicit nulls and the option `operation`](bugs/spark-view-writes.md)
+- [`alias()` returned the text of the rewritten statement](bugs/sql-alias-function.md)
+- [One internal error of DuckDB failed all later statements](bugs/sql-internal-error-is-permanent.md)
+- [A column named like a keyword function was read as that function](bugs/sql-keyword-named-column.md)
+- [The SQL rewrite changed results](bugs/sql-rewrite-changed-results.md)
+- [A stale client's write differed from a current client's](bugs/stale-blocking-write.md)
+- [A stale client converted values twice, and mixed up key columns](bugs/stale-column-type-write.md)
+- [After a slow period, servers reconnected later after a partition](bugs/stale-round-trip-delays-redial.md)
+- [Writes to a tablet that could not commit blocked all tables of its server](bugs/stalled-tablet-blocks-other-tables.md)
+- [A start on a full disk overwrote a synced batch](bugs/start-on-full-disk-overwrites-synced-batch.md)
+- [A start without space for its log blamed its witnesses](bugs/start-without-space-blames-witnesses.md)
+- [The status pages misled during outages and rebalancing](bugs/status-pages-in-outages.md)
+- [Stray and backslash-escaped quotes changed cells](bugs/stray-quotes-merge-rows.md)
+- [A range addition without servers blocked all DDL of its table](bugs/stuck-range-addition-blocks-drop.md)
+- [Text was rounded to the nearest float](bugs/text-rounded-to-float.md)
+- [The third audit](bugs/third-audit.md)
+- [`1.000` was read as 1 beside a column with decimal commas](bugs/thousands-beside-decimal-commas.md)
+- [ThreadSanitizer reported a race on a shared `absl::Status`](bugs/thread-sanitizer-status-reference-count.md)
+- [A creation that timed out created no table, but disabled another table's handles](bugs/timed-out-create-disables-handles.md)
+- [A rename that timed out took a name from another table's handles, and gave it to no table](bugs/timed-out-rename-of-rolling-table.md)
+- [Timeouts of many writes hung the whole client](bugs/timeouts-hang-the-client.md)
+- [Tokens, datasets and empty scans needed the leader master](bugs/tokens-in-master-outage.md)
+- [A subtotal row at the start of a block was stored](bugs/total-row-at-block-start.md)
+- [A transient read error during a join lost rows](bugs/transient-read-error-defeats-join.md)
+- [Any unavailable tablet made short rolling ranges reject current rows](bugs/unavailable-tablet-delays-rolling-ranges.md)
+- [Unbuffered output lost rows after a signal](bugs/unbuffered-output-loses-rows.md)
+- [An outdated description refused a valid write](bugs/unconfirmed-description-refuses-write.md)
+- [After a recovery of the masters, two alterations got one schema version](bugs/unfinished-alteration-shares-schema-version.md)
+- [The only evidence of a range's drop was on a server that the recovery did not know](bugs/unknown-server-has-drop-evidence.md)
+- [One unreadable log block hid 128 KiB of records](bugs/unreadable-block-hides-its-folio.md)
+- [The advice of a refused recovery lost readable rows](bugs/unreadable-log-advice-loses-rows.md)
+- [The first start after 0.2.0 waits for every peer (open)](bugs/upgrade-from-0-2-waits-for-every-peer.md)
+- [The verdict missed a lost witness quorum, and tablets without an intact replica](bugs/verdict-lacked-witnesses-and-corruption.md)
+- [Two valid tables could not be restored](bugs/verified-backup-cannot-be-restored.md)
+- [Deletes in a table with a version column kept the values](bugs/versioned-deletes-keep-values.md)
+- [A live voter without its replica blocked a drop](bugs/voter-without-replica-blocks-drop.md)
+- [A waiting rename with `stop_rolling` stopped the ranges before it took effect](bugs/waiting-rename-stops-rolling-early.md)
+- [A rename that waited for another table stopped its own table's rolling ranges](bugs/waiting-rename-stops-rolling-ranges.md)
+- [`--where` misread its operands](bugs/where-operand-misread.md)
+- [A write after a range's drop got a timestamp below the drop's](bugs/write-after-range-drop.md)
+- [A stale client's write to a replaced range stayed unknown](bugs/write-to-replaced-range-is-unknown.md)
+- [A writer's block did not wait after sys.exit()](bugs/writer-block-system-exit.md)
+- [A writer's block did not wait for the writes of its callbacks](bugs/writer-callback-writes.md)
+- [flush() hung in a signal handler, and after a BaseException](bugs/writer-hangs-in-handlers-and-callbacks.md)
+- [One wrong clock moved the cluster's timestamps and discarded history](bugs/wrong-clocks.md)
+- [One location held three of five witnesses](bugs/zone-outage-stops-writes.md)
