@@ -94,6 +94,7 @@ struct TableDescription {
   struct DroppedRange {
     schema::KeyRange range;
     Timestamp timestamp = 0;
+    bool is_provisional = false;  // `timestamp` rises once the masters reach all tablets again.
   };
 
   struct FormerColumnName {

@@ -24,4 +24,26 @@ servers' clocks. `RangeDropTest.DropFollowsAnEarlierWriteToAServerThatIsCutOffFr
 **Future timestamps.** A scan at a future timestamp can put such a server 10 s ahead. Waiting out 10 s would stall short rolling ranges.
 Instead the master advances its clock by those 10 s, as such a scan would, but only if the unobserved servers are a majority of some tablet.
 `RangeDropTest.DropFollowsAnEarlierWriteToAnIsolatedServerThatScannedAFutureTimestamp` shows it. The cost is that timestamps are then ahead of
-the wall clocks for 10 s. A server whose own estimate of the time is over 1 s ahead remains uncovered.
+the wall clocks for 10 s.
+
+## Cut-off servers with a wrong estimate
+
+Those margins assume that the cut-off servers know the time. If all replicas of a tablet have a clock that is a minute ahead, no
+margin suffices, and the scan at their write's timestamp again lacked the dropped rows.
+
+| Option | Result |
+|---|---|
+| Fence the kept tablets | Brings back [the drop that waits for another range](range-drop-needs-other-range.md). |
+| A lease on timestamps from the masters | Stops writes, or the correction of a clock, while the masters are down. |
+| Drop at once, and fix the timestamp later | Chosen |
+
+If a kept tablet of the table is unobserved, the record of the drop is *provisional*. A scan with a given timestamp that overlaps
+such a range fails, whatever the timestamp. Scans without one began after the drop, and tokens were checked when they were made, so
+both go on. Once `DropConfirmer` has observed every tablet of the table, a catalog command gives the record its own timestamp.
+
+**Cost.** Snapshots from the time between the two commands cannot be repeated over the dropped range. It needs feature level 4.
+
+**Other tables** keep the margins. Waiting for their tablets would let one dead unreplicated tablet stop the snapshots of every
+rolling table. A drop is thus ordered after a write to another table by the clocks, as a delete of a row is.
+
+**Test.** `ReplicatedRangeDropTest.DropFollowsAnEarlierWriteToIsolatedServersWithAWrongEstimate`.

@@ -18,4 +18,4 @@ timeouts and assertions are the same. `docs/witnesses.md` describes the interval
 
 **Cost.** About a second in each of the four tests.
 
-**Expected failure.** `MasterWitnessTest.KnownIssueStartJustAfterInitializationWaitsForBothWitnesses`.
+[The verdict and `cluster init`](verdict-lacked-witnesses-and-corruption.md) now wait for the end of that interval.

@@ -44,9 +44,6 @@ failures that are further apart cost nothing. A 3-node cluster of containers now
 - **A memory image while half of the witnesses are down.** Of two or four witnesses, the image and the original can use disjoint
   halves. The image looks like a paused process, which must commit with the half that it had before.
 
-**Open.** An image of a leader that resumes without a clock gap, before its followers have elected another, can reuse log
-indexes of its term. So can one that has forgotten only a position that it had not yet announced, once its log overtakes it.
-
 **The simulator's seed 36** then met the price of the removed waiver: one of a server's four witnesses was a lost machine,
 a second had rejoined under a new ID, and the server restarted. It waits for an operator, as the manual says, while the
 simulator required it to start alone. That requirement was the waiver itself. The faults and all checks are unchanged;
@@ -66,3 +63,28 @@ A model that tested the change and wrote none of it found two outages that it ha
 | The same with two removed masters | An inactive master does not learn the new configuration. | It asks the masters that have accepted its boot for their committed configuration. If that is later than its own, the check of its voters suffices. | `MasterWitnessTest.StartWaitsForTheRemainingMastersButNotForRemovedOnes` |
 
 No witness quorum has changed: a removed master still counts as a missing witness.
+
+## A leader's memory image reused indexes of its term
+
+An image that resumed without a clock gap, before its followers had elected another leader, proposed a new entry at an index that
+the original had committed. The followers took it for a duplicate and acknowledged it, so the replicas differed.
+
+| Option | Result |
+|---|---|
+| A follower compares the timestamps of entries with one term and index | It has dropped the applied entries, and a probe names only a term. Reads stay stale. |
+| A new term after each reconnection | Each reset of a connection elects leaders for all tablets that it carries. |
+| The hello has the count of bytes received | The image writes to its dead socket, and overtakes the count. |
+| The hello has the send time of the last frame with Raft messages | Chosen. It covers all tablets, reads and votes with one comparison. |
+
+An image whose peer has received later frames cannot continue that TCP connection, so a hello precedes its next Raft message.
+`SentFrameHistory` keeps the send times of the frames that the peer has not credited. A time that is later than the credited ones
+and not among the others proves an image, and the server quarantines its data. A mere restart would be wrong: the image's log may
+have overtaken the witnessed position by then. No frame that the process did send can fail the check. The cost is 16 bytes per
+frame in flight.
+
+`MemoryImageTest.LeaderDoesNotReuseAnIndexOfItsTerm` plays the original process. No real virtual machine was used.
+
+**What has no fix.** Let the original send an entry to follower G alone, and let G be down when the image resumes. If no witness has
+a later position, every running server is in the state that it has when G fails at the time of the snapshot, and there the leader
+must go on. A G that has restarted has forgotten the send time too; logging it would add a record to every sync. Witnesses get a
+position within 0.5 s, so both need an image that has forgotten no more than that, or than its last witnessed write.

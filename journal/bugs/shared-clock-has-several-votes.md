@@ -13,7 +13,19 @@ tablet server per disk.
 Loopback addresses stay separate, as in placement. A server whose peers all have its own host keeps their votes, since it
 would otherwise have no estimate while the masters are down.
 
-**Limit.** Containers that share a clock but advertise different hosts still count separately.
-
 **Tests.** `ClockEstimatorTest.ServersOfOneMachineShareOneVote` and `ClusterTimeTest.ServersOfOneMachineShareOneVote`. The
 votes among peers were checked only with the first script, since a simulated host runs one server.
+
+## Containers
+
+Containers share a clock, but advertise different hosts, so each still had a vote. Hellos and heartbeats now carry the kernel's
+boot ID, and servers with the same one share a vote.
+
+| Option for a cluster under one kernel | Result |
+|---|---|
+| One vote for all | It has no second clock. While any peer is down, and so of unknown kernel, a restarted server has no estimate. |
+| Hosts count while all present samples have one ID | The containers of a machine that boots cut off confirm each other. |
+| Hosts count until the server has once met another kernel | Chosen. The flag is logged with the witnesses, since boot IDs change. |
+
+`SharedKernelTest.FastClockMovesNoTimestampAndDropsNoRollingRange` runs a step of the clock and such a boot. It also covers the
+votes among peers. A server that has never met another kernel cannot tell its cluster from one on a single machine.

@@ -20,3 +20,27 @@ errors may end, but give `DataLoss` if the last attempt before the timeout found
 **Tests.** `PartialPartitionTest.ServerWithoutAWitnessQuorumIsNamedUntilItsWitnessesReturn` and
 `TabletWhoseReplicasAreAllCorruptIsUnavailable`, `ServerWhoseStartWaitsForSilentPeersIsNamed` and `DataLossTest`. `test_unavailable_tablets_and_stuck_ddl` lists its findings exactly, so it
 now expects the new one. **Cost.** Two fields in heartbeats, which are empty while all is well.
+
+## A healthy cluster did not survive the next failure
+
+Found by a model that wrote none of the code, with `replaced_witness_blocks_next_failover`. One of three tablet servers was wiped
+and repaired. A second was killed within 1 s of the healthy verdict, and every tablet stopped.
+
+**Cause.** The survivor still had the wiped server as a witness, so its quorums needed the killed one. An idle server notices the
+loss after up to 2 s, and replaces the witness within 1 s more. The verdict ignored that, and likewise the first second after
+`cluster init`, in which a server may have only two witnesses.
+
+| Option | Result |
+|---|---|
+| Replace the witness sooner | Shortens the interval only |
+| Waive the rule of the pair when one of it is lost | The pair could confirm a boot alone once an old disk of the wiped server returns. |
+| Each server reports a pending change | It reports none until it has noticed the loss. |
+| Each server reports its witnesses and how many servers it knows | Chosen. The verdict compares them with its own list of servers, so an outdated report is never healthy. |
+
+The finding is `changing_witnesses`. `nyala cluster init` polls the verdict for up to 10 s.
+
+**Cost.** With four machines, the verdict after the loss of one stays `rebalancing` for the minute in which the others keep it as
+their third witness. A second failure in that minute does stop the tablets.
+
+**Tests.** `MasterWitnessTest.HealthyVerdictAfterTheRepairOfAWipedServerSurvivesTheNextFailure` and
+`VerdictAfterInitializationWaitsForTheChoiceOfWitnesses`.

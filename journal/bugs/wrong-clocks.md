@@ -59,5 +59,30 @@ its own clock while its masters run release 0.3.0.
 With only two clocks, a machine that boots with a slow one uses it until a recent timestamp reaches it, and for good if
 it is less than 12 s slow: a fast clock of its peer would look the same.
 A master that hears only one or two of many registered tablet servers keeps its last estimate, also if all clocks step.
-A server with only tablets of one replica that boots while no master runs has no estimate. Its writes get timestamps
-just above its last one, which may be older than the retention, until a master returns.
+
+## A restarted sole master trusted one clock
+
+Found by the simulator's seed 7800903, and shown on real servers by `sole_master_trusts_one_clock`. The master heard only the
+tablet server on its own machine, of three, and adopted their clock. A scan of the present then had 100 of 200 rows.
+
+**Cause.** The exception for a cluster of one master and one tablet server asked only whether tablets exist.
+
+**Fix.** It also needs a catalog whose tablet servers are on one machine. Lost and drained servers no longer count there, or a
+cluster that has shrunk to one machine would never get an estimate again.
+**Test.** `ClockEstimatorTest.RestartedSoleMasterDoesNotTrustOneOfSeveralMachines`.
+
+## A server without peers and masters stamped writes in the past
+
+A server with only tablets of one replica that booted while no master ran had no estimate. Its writes got timestamps just above
+its last one, which may be older than the retention.
+
+| Option | Result |
+|---|---|
+| Trust its own clock | The original bug |
+| Refuse writes without an estimate | Correct, but such tablets would no longer serve without masters |
+| Ask the witnesses | A boot needs their answers anyway, and they are on other machines |
+
+The last two are built. A restarted tablet server without a live peer or a master's estimate asks its witnesses for their wall
+time. A master counts only under another kernel. A new server does not ask, since it may know only its own machine. The refusal
+covers what is left, such as a start with `--lost-witnesses`.
+**Test.** `WrongClockTest.ServerWithoutPeersAndMastersFollowsItsWitnesses`.

@@ -106,8 +106,9 @@ absl::StatusOr<TableDescriptionRef> DecodeTableInfo(const proto::TableInfo& info
     table->bucket_layout.AppendRange(range.lower(), range.bucket_count());
   }
   for (const proto::TableInfo::DroppedRange& dropped : info.dropped_ranges()) {
-    table->dropped_ranges.push_back(
-        {{dropped.range().lower(), dropped.range().upper()}, dropped.timestamp()});
+    table->dropped_ranges.push_back({{dropped.range().lower(), dropped.range().upper()},
+                                     dropped.timestamp(),
+                                     dropped.is_provisional()});
   }
   table->replication_factor = info.replication_factor();
   table->history_retention = milliseconds(info.history_retention_ms());

@@ -70,6 +70,9 @@ constexpr std::array<KindDescription, kFindingKindCount> kDescriptions = {{
      "Provide what it needs; the operation then finishes by itself. Dropping a table ends its "
      "creation."},
     {"moving_tablets", kRebalancing, "None is needed. `nyala cluster check --wait SECONDS` waits."},
+    {"changing_witnesses", kRebalancing,
+     "Stop no server until `nyala cluster check --wait SECONDS` passes. That takes seconds, or up "
+     "to a minute while a witness is down."},
     {"blocked_repair", kWarning,
      "Add a tablet server with free disk space, or start one that is down."},
     {"unreachable_server", kWarning,
@@ -175,6 +178,42 @@ void AssessLinks(const proto::GetClusterStatusResponse& cluster, Verdict& verdic
   }
 }
 
+// One more failure can take the quorum of a server that has a lost witness, or fewer than the
+// cluster offers. It notices both only later, so they are derived from the list of servers.
+void AssessWitnesses(const proto::GetClusterStatusResponse& cluster, Verdict& verdict) {
+  constexpr int kSufficientWitnessCount = 4;
+  // In a large cluster, a server knows only a sample of the others.
+  constexpr size_t kMaxExpectedServerCount = 16;
+  std::set<uint64_t> current_ids;
+  std::vector<const proto::ServerStatus*> live_servers;
+  for (const proto::ServerAddress& master : cluster.masters()) {
+    current_ids.insert(master.server_id());
+  }
+  for (const proto::ServerStatus& master : cluster.master_statuses()) {
+    if (master.is_live() && current_ids.contains(master.server().server_id())) {
+      live_servers.push_back(&master);
+    }
+  }
+  for (const proto::ServerStatus& server : cluster.tservers()) {
+    if (!server.is_lost() && !IsRetired(server)) current_ids.insert(server.server().server_id());
+    if (server.is_live()) live_servers.push_back(&server);
+  }
+  if (live_servers.size() < 2) return;
+  const size_t expected_server_count = std::min(live_servers.size(), kMaxExpectedServerCount);
+  for (const proto::ServerStatus* server : live_servers) {
+    if (!server->info().has_witnesses() || !server->info().missing_witnesses().empty()) continue;
+    const proto::WitnessStatus& witnesses = server->info().witnesses();
+    const bool has_lost_witness = std::ranges::any_of(
+        witnesses.server_ids(), [&](uint64_t id) { return !current_ids.contains(id); });
+    const bool lacks_candidates = witnesses.server_ids_size() < kSufficientWitnessCount &&
+                                  witnesses.known_server_count() < expected_server_count;
+    if (witnesses.is_changing() || has_lost_witness || lacks_candidates) {
+      verdict.AddFinding(kChangingWitnesses, absl::StrCat("server ", server->server().address(),
+                                                          " is changing its witnesses"));
+    }
+  }
+}
+
 void AssessReleases(const proto::GetClusterStatusResponse& cluster, Verdict& verdict) {
   std::set<std::string> versions;
   uint32_t common_level = std::numeric_limits<uint32_t>::max();
@@ -270,6 +309,8 @@ Verdict AssessCluster(const proto::GetClusterStatusResponse& cluster) {
   }
   AssessLinks(cluster, verdict);
   AssessReleases(cluster, verdict);
+  // Every outage changes witnesses, which needs no finding beside that of the outage.
+  if (verdict.GetState() <= kRebalancing) AssessWitnesses(cluster, verdict);
   return verdict;
 }
 

@@ -26,6 +26,7 @@ enum class FindingKind : uint8_t {
   kDegradedServer,
   kStuckDdl,
   kMovingTablets,
+  kChangingWitnesses,
   kBlockedRepair,
   kUnreachableServer,
   kDiskLow,

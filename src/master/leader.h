@@ -4,6 +4,7 @@
 #include "master/admin_service.h"
 #include "master/catalog/catalog_writer.h"
 #include "master/ddl/ddl_service.h"
+#include "master/ddl/drop_confirmer.h"
 #include "master/ddl/garbage_collector.h"
 #include "master/ddl/operation_driver.h"
 #include "master/master_membership.h"
@@ -23,6 +24,7 @@ struct Leader {
         catalog_writer(context),
         ddl_service(context, decision_index),
         operation_driver(context),
+        drop_confirmer(context),
         replica_manager(context),
         garbage_collector(context),
         master_membership(context),
@@ -41,6 +43,7 @@ struct Leader {
     catalog_writer.RunStep();
     ddl_service.RunStep();
     operation_driver.RunStep();
+    drop_confirmer.RunStep();
     replica_manager.RunStep();
     garbage_collector.RunStep();
     master_membership.RunStep();
@@ -56,6 +59,7 @@ struct Leader {
   CatalogWriter catalog_writer;
   DdlService ddl_service;
   OperationDriver operation_driver;
+  DropConfirmer drop_confirmer;
   ReplicaManager replica_manager;
   GarbageCollector garbage_collector;
   MasterMembership master_membership;

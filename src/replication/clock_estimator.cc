@@ -18,6 +18,24 @@ constexpr Duration kMaxTimestampLead = 12s;
 
 }  // namespace
 
+std::vector<Duration> SelectOffsetPerMachine(const ServerValues<std::optional<Duration>>& servers,
+                                             bool spans_kernels) {
+  const auto machine_offsets =
+      SelectValuePerMachine(servers, spans_kernels, [](const auto& left, const auto& right) {
+        return left.value_or(Duration::max()) < right.value_or(Duration::max());
+      });
+  std::vector<Duration> offsets;
+  const auto add_offset = [&](const std::optional<Duration>& offset) {
+    if (offset) offsets.push_back(*offset);
+  };
+  if (machine_offsets.size() > 1) {
+    std::ranges::for_each(machine_offsets, add_offset);
+  } else {
+    for (const auto& server : servers) add_offset(server.value);
+  }
+  return offsets;
+}
+
 Duration ClockEstimator::ComputeMajorityOffset(std::vector<Duration> offsets,
                                                const std::optional<Estimate>& tie_breaker) const {
   std::ranges::sort(offsets);
@@ -36,10 +54,15 @@ void ClockEstimator::SetPeerOffsets(std::vector<Duration> offsets) {
 }
 
 void ClockEstimator::SetMasterEstimate(Estimate estimate) {
-  // Discards the result of SetUnconfirmedOffset().
-  if (!master_estimate_ && peer_offsets_.size() < 2) estimate_.reset();
+  if (NeedsFallback()) estimate_.reset();
   master_estimate_ = estimate;
   UpdateTabletServerEstimate();
+}
+
+void ClockEstimator::SetWitnessOffsets(std::vector<Duration> offsets) {
+  if (!NeedsFallback() || offsets.size() < 2) return;
+  const Duration offset = ComputeMajorityOffset(std::move(offsets), estimate_);
+  estimate_ = {offset, offset};
 }
 
 // One wrong clock can make an estimate too low, but not too high. A lower estimate from a master,
@@ -62,8 +85,9 @@ void ClockEstimator::UpdateTabletServerEstimate() {
 }
 
 void ClockEstimator::AddTabletServerSample(const std::string& address, Duration offset,
-                                           MonotonicTime now, const Population& population) {
-  tablet_server_samples_[address] = {offset, now};
+                                           MonotonicTime now, const Population& population,
+                                           const std::string& machine_id) {
+  tablet_server_samples_[address] = {offset, now, machine_id};
   if (now < next_update_time_ && tablet_server_samples_.size() > kMinVotingClockCount) return;
   next_update_time_ = now + kMinUpdateInterval;
   absl::erase_if(tablet_server_samples_, [&](const auto& entry) {
@@ -73,20 +97,20 @@ void ClockEstimator::AddTabletServerSample(const std::string& address, Duration 
 }
 
 void ClockEstimator::UpdateMasterEstimate(const Population& population) {
-  HostValues<Duration> server_offsets;
+  ServerValues<Duration> server_offsets;
   for (const auto& [address, sample] : tablet_server_samples_) {
-    server_offsets.emplace_back(GetHostName(address), sample.offset);
+    server_offsets.push_back({GetHostName(address), sample.machine_id, sample.offset});
   }
-  std::vector<Duration> offsets = SelectValuePerMachine(std::move(server_offsets));
+  std::vector<Duration> offsets = SelectValuePerMachine(server_offsets, spans_kernels_);
   // The minority may be the one tablet server on this master's machine.
   if (offsets.size() < kMinVotingClockCount && offsets.size() <= population.machine_count / 2 &&
       (estimate_ || !population.has_heard_running_servers)) {
     return;
   }
-  // So may the only one that a new or lagging master knows of. Until its first tablet, a cluster
-  // needs no estimate, and the servers of other machines may still start.
+  // So may a single one, which counts alone only in a cluster that has no other. Until its first
+  // tablet, a cluster needs no estimate, and the servers of other machines may still start.
   if (offsets.size() == 1 && peer_offsets_.size() < 2 &&
-      !(population.is_sole_master && population.has_tablets)) {
+      !(population.is_sole_master && population.has_tablets && population.machine_count <= 1)) {
     return;
   }
   Duration offset = ComputeMajorityOffset(offsets, estimate_);

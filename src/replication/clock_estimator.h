@@ -7,13 +7,20 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
 #include "absl/container/btree_map.h"
+#include "base/machine_values.h"
 #include "runtime/runtime.h"
 
 namespace nyala::replication {
+
+// Returns one offset for each machine of `servers`, of which the silent ones have none. If all
+// share a machine, there is no other clock to wait for, and each keeps its vote.
+std::vector<Duration> SelectOffsetPerMachine(const ServerValues<std::optional<Duration>>& servers,
+                                             bool spans_kernels);
 
 class ClockEstimator {
  public:
@@ -39,25 +46,43 @@ class ClockEstimator {
   // Unset until another server's clock has been compared with this one's.
   const std::optional<Estimate>& estimate() const { return estimate_; }
 
+  // Whether this server has ever met one under another kernel. Until then, host names stand for
+  // machines, so that a cluster under one kernel behaves like one on several.
+  bool spans_kernels() const { return spans_kernels_; }
+  void RecordOtherKernel() { spans_kernels_ = true; }
+  void CompareMachineIds(std::string_view local_id, std::string_view remote_id) {
+    if (!local_id.empty() && !remote_id.empty() && local_id != remote_id) RecordOtherKernel();
+  }
+
   // `offsets` are those of this server's machine and of its live peers' machines.
   void SetPeerOffsets(std::vector<Duration> offsets);
 
   // On a tablet server, from a heartbeat's response.
   void SetMasterEstimate(Estimate estimate);
 
-  // On a tablet server whose master is of release 0.3.0. It counts only without a live peer.
+  // Whether this is a tablet server without a live peer and without a master's estimate. Only then
+  // do the next two methods have an effect.
+  bool NeedsFallback() const {
+    return !is_master_ && peer_offsets_.size() < 2 && !master_estimate_;
+  }
+
+  // `offsets` are those of this server's machine and of its witnesses' machines.
+  void SetWitnessOffsets(std::vector<Duration> offsets);
+
+  // For a master of release 0.3.0.
   void SetUnconfirmedOffset(Duration offset) {
-    if (peer_offsets_.size() < 2 && !master_estimate_) estimate_ = {offset, offset};
+    if (NeedsFallback()) estimate_ = {offset, offset};
   }
 
   // On a master, from a heartbeat.
   void AddTabletServerSample(const std::string& address, Duration offset, MonotonicTime now,
-                             const Population& population);
+                             const Population& population, const std::string& machine_id = {});
 
  private:
   struct Sample {
     Duration offset{};
     MonotonicTime time;
+    std::string machine_id;
   };
 
   // The highest offset that more than half of `offsets` reach. Of two clocks, neither is known to
@@ -69,6 +94,7 @@ class ClockEstimator {
 
   const bool is_master_;
   const std::function<Duration()> get_timestamp_offset_;
+  bool spans_kernels_ = false;
   std::optional<Estimate> estimate_;
   std::vector<Duration> peer_offsets_;
   std::optional<Estimate> master_estimate_;

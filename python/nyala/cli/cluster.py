@@ -13,6 +13,7 @@ from nyala.cli.server_modes import drain_server, maintenance
 from nyala.client import Client
 
 POLL_INTERVAL_SECONDS = 0.2
+WITNESS_TIMEOUT_SECONDS = 10
 MAX_PRINTED_TABLET_COUNT = 20
 
 
@@ -32,12 +33,35 @@ cluster.add_command(recover_tablets)
 @client_option
 @json_option
 def initialize_cluster(client: Client, as_json: bool) -> None:
-    """Form a cluster of the masters. Run it once; repeating it has no effect."""
+    """Form a cluster of the masters. Run it once; repeating it has no effect.
+
+    It returns once the running servers have chosen their witnesses.
+    """
     cluster_id = client.initialize_cluster()
+    if not _wait_for_witnesses(client):
+        click.echo(
+            f"Warning: after {WITNESS_TIMEOUT_SECONDS} s, a server is still joining or choosing "
+            "its witnesses. Stop no server until `nyala cluster check` passes.",
+            err=True,
+        )
     if as_json:
         print_json({"cluster_id": cluster_id})
     else:
         click.echo(f"Cluster {cluster_id} is initialized.")
+
+
+def _wait_for_witnesses(client: Client) -> bool:
+    """Wait until a new cluster's servers have their witnesses. Return False at the timeout."""
+    deadline = time.monotonic() + WITNESS_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        # A tablet server that waits for the cluster sends a heartbeat every 0.1 s.
+        time.sleep(POLL_INTERVAL_SECONDS)
+        health = client.check_cluster()
+        if health["tablet_count"] > 0 or (
+            health["healthy"] and all(server["live"] for server in health["tservers"])
+        ):
+            return True
+    return False
 
 
 @cluster.command("finalize-upgrade")

@@ -352,8 +352,21 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
         query_.options.skips_dropped_ranges
             ? plan_.timestamp
             : query_.options.change_start_timestamp.value_or(plan_.timestamp);
+    // The scan that created a token has passed this check, or has fenced the dropped tablets.
+    const bool may_precede_drop =
+        !query_.token && (query_.options.timestamp || oldest_timestamp != plan_.timestamp);
     for (const TableDescription::DroppedRange& dropped : plan_.table->dropped_ranges) {
-      if (dropped.timestamp <= oldest_timestamp || !MayMatchRange(dropped.range)) continue;
+      if (!MayMatchRange(dropped.range)) continue;
+      if (dropped.timestamp <= oldest_timestamp) {
+        if (!dropped.is_provisional || !may_precede_drop) continue;
+        if (!is_refreshed_) return RefreshDescription();
+        return Finish(AddTableName(
+            *plan_.table,
+            absl::FailedPreconditionError(absl::StrCat(
+                "a range that the scan at timestamp ", oldest_timestamp,
+                " may need was dropped while the masters did not reach all tablets of the table; "
+                "scan without a timestamp, or exclude the range with a filter"))));
+      }
       return Finish(
           AddTableName(*plan_.table, absl::FailedPreconditionError(absl::StrCat(
                                          "a range that the scan at timestamp ", oldest_timestamp,

@@ -17,7 +17,7 @@ using Operation = proto::TableOperation;
 void MergeExpiredDroppedRanges(proto::TableInfo& info) {
   auto& records = *info.mutable_dropped_ranges();
   int expired_count = 0;
-  while (expired_count < records.size() &&
+  while (expired_count < records.size() && !records[expired_count].is_provisional() &&
          (info.timestamp() - records[expired_count].timestamp()) / 1'000'000 >
              info.history_retention_ms()) {
     ++expired_count;
@@ -99,6 +99,10 @@ bool Table::IsVisible() const {
          !(operation && operation->is_drop() && operation->stage() == Operation::REMOVING);
 }
 
+bool Table::HasProvisionalDrop() const {
+  return !info.dropped_ranges().empty() && info.dropped_ranges().rbegin()->is_provisional();
+}
+
 uint32_t Table::GetReplicationFactor() const {
   return IsVisible() ? info.replication_factor() : operation->target().replication_factor();
 }
@@ -163,6 +167,9 @@ absl::Status Catalog::ApplyCommand(const proto::CatalogCommand& command, Timesta
       break;
     case proto::CatalogCommand::kAdvanceOperation:
       AdvanceOperation(command.advance_operation(), timestamp);
+      break;
+    case proto::CatalogCommand::kConfirmDrops:
+      ConfirmDrops(command.confirm_drops(), timestamp);
       break;
     case proto::CatalogCommand::kRefuseRequest:
       RecordRequest(command.refuse_request());
@@ -311,7 +318,9 @@ void Catalog::AdvanceOperation(const proto::CatalogCommand::AdvanceOperation& co
     operation.set_stage(Operation::SEALING);
     return;
   }
-  if (operation.stage() < Operation::REMOVING) PublishTarget(*table, timestamp);
+  if (operation.stage() < Operation::REMOVING) {
+    PublishTarget(*table, timestamp, command.is_drop_provisional());
+  }
   if (operation.stage() == Operation::REMOVING) {
     auto& sealed_ids = *operation.mutable_sealed_tablet_ids();
     for (uint32_t count = 0; count < command.max_removal_count() && !sealed_ids.empty(); ++count) {
@@ -344,7 +353,21 @@ void Catalog::AbortAlteration(Table& table, const proto::RequestRecord& refusal)
   if (has_recovered_tablet) RepeatTabletChanges(table);
 }
 
-void Catalog::PublishTarget(Table& table, Timestamp timestamp) {
+void Catalog::ConfirmDrops(const proto::CatalogCommand::ConfirmDrops& command,
+                           Timestamp timestamp) {
+  const auto table = tables_.find(TableId(command.table_id()));
+  if (table == tables_.end() || table->second.operation) return;
+  proto::TableInfo& info = table->second.info;
+  if (info.version() != command.version()) return;
+  info.set_version(info.version() + 1);
+  info.set_timestamp(timestamp);
+  for (proto::TableInfo::DroppedRange& record : *info.mutable_dropped_ranges()) {
+    if (record.is_provisional()) record.set_timestamp(timestamp);
+    record.clear_is_provisional();
+  }
+}
+
+void Catalog::PublishTarget(Table& table, Timestamp timestamp, bool is_drop_provisional) {
   proto::TableInfo info = table.operation->target();
   info.set_version(table.info.version() + 1);
   info.set_timestamp(timestamp);
@@ -355,6 +378,7 @@ void Catalog::PublishTarget(Table& table, Timestamp timestamp) {
       *record.mutable_range() = table.info.ranges(range_index);
       record.mutable_range()->clear_bucket_count();
       record.set_timestamp(timestamp);
+      record.set_is_provisional(is_drop_provisional || table.HasProvisionalDrop());
     }
     MergeExpiredDroppedRanges(info);
   }

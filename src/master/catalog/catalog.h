@@ -42,6 +42,8 @@ std::string EncodeTablets(TabletMap<Tablet>::Snapshot tablets);
 struct Table {
   bool IsVisible() const;
   uint32_t GetReplicationFactor() const;
+  // The drops after a provisional one are provisional too, which keeps their timestamps in order.
+  bool HasProvisionalDrop() const;
   const proto::TableInfo& GetLatestInfo() const { return operation ? operation->target() : info; }
   // Requires `operation`.
   const proto::TableOperation& GetOldestOperation() const {
@@ -159,7 +161,8 @@ class Catalog {
   void PlaceTablets(const proto::CatalogCommand::PlaceTablets& command);
   void AdvanceOperation(const proto::CatalogCommand::AdvanceOperation& command,
                         Timestamp timestamp);
-  void PublishTarget(Table& table, Timestamp timestamp);
+  void ConfirmDrops(const proto::CatalogCommand::ConfirmDrops& command, Timestamp timestamp);
+  void PublishTarget(Table& table, Timestamp timestamp, bool is_drop_provisional);
   void DropUnfinishedTable(Table& table, uint64_t request_id);
   void FinishOperation(TableId table_id);
   void AbortAlteration(Table& table, const proto::RequestRecord& refusal);

@@ -1,5 +1,9 @@
 #include "master/ddl/range_sealer.h"
 
+#include <algorithm>
+
+#include "base/release.h"
+
 namespace nyala::master {
 namespace {
 
@@ -39,6 +43,28 @@ void ClockSynchronizer::ExchangeTimestamps(ServerId server_id, Timestamp timesta
       }));
 }
 
+bool ClockSynchronizer::IsUnobserved(ServerId server_id) const {
+  const ServerView* server = context_.view.FindServer(server_id);
+  return server != nullptr && server->state != ServerState::kLost && !HasObserved(server_id);
+}
+
+bool ClockSynchronizer::HasUnobservedMajority(const Configuration& configuration) const {
+  return configuration.HasQuorum([&](size_t member_index) {
+    return IsUnobserved(configuration.members[member_index].id.server_id);
+  });
+}
+
+// Without a live leader, a tablet may have other members than the catalog lists.
+bool ClockSynchronizer::HasObservedTablets(std::span<const TabletId> tablet_ids) const {
+  return std::ranges::all_of(tablet_ids, [&](TabletId tablet_id) {
+    const Configuration& configuration = context_.catalog.tablets().Find(tablet_id)->configuration;
+    if (context_.view.FindLiveLeader(tablet_id)) return !HasUnobservedMajority(configuration);
+    return std::ranges::none_of(configuration.members, [&](const Member& member) {
+      return IsUnobserved(member.id.server_id);
+    });
+  });
+}
+
 bool RangeSealer::RunStep(const Table& table) {
   if (sealer_ && !sealer_->RunStep(table)) return false;
   const MonotonicTime now = context_.runtime.clock.GetMonotonicTime();
@@ -46,12 +72,9 @@ bool RangeSealer::RunStep(const Table& table) {
   sealer_.reset();
   if (!synchronizer_.RunStep(table)) return false;
 
-  // Such servers may be cut off only from the masters, and commit writes that no other receives.
   const bool has_unobserved_majority =
       HasUnobservedTablet([&](TabletId /*tablet_id*/, const Configuration& configuration) {
-        return configuration.HasQuorum([&](size_t position) {
-          return IsUnobserved(configuration.members[position].id.server_id);
-        });
+        return synchronizer_.HasUnobservedMajority(configuration);
       });
   // Without a live leader, a tablet may have other members than the catalog lists.
   const auto lacks_leader = [&](TabletId tablet_id, const Configuration& /*configuration*/) {
@@ -63,20 +86,16 @@ bool RangeSealer::RunStep(const Table& table) {
   }
   // A scan at a future timestamp may have moved that majority's clocks ahead.
   if (has_unobserved_majority) context_.host.GetHybridClock().AdvanceToClientLimit();
+  is_drop_provisional_ = context_.catalog.feature_level() >= kRelease05FeatureLevel &&
+                         !synchronizer_.HasObservedTablets(table.ListKeptTablets());
   return true;
-}
-
-bool RangeSealer::IsUnobserved(ServerId server_id) const {
-  const ServerView* server = context_.view.FindServer(server_id);
-  return server != nullptr && server->state != ServerState::kLost &&
-         !synchronizer_.HasObserved(server_id);
 }
 
 bool RangeSealer::HasUnobservedTablet(
     absl::FunctionRef<bool(TabletId, const Configuration&)> predicate) const {
   const Catalog& catalog = context_.catalog;
   for (const auto& [server_id, server] : context_.view.servers()) {
-    if (!IsUnobserved(server_id)) continue;
+    if (!synchronizer_.IsUnobserved(server_id)) continue;
     for (const TabletId tablet_id : catalog.load().GetServerLoad(server_id).tablet_ids) {
       const Tablet* tablet = catalog.tablets().Find(tablet_id);
       if (tablet != nullptr && predicate(tablet_id, tablet->configuration)) return true;

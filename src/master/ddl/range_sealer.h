@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 
 #include "absl/container/btree_set.h"
 #include "absl/functional/function_ref.h"
@@ -19,6 +20,13 @@ class ClockSynchronizer final : public StageTask {
 
   bool HasObserved(ServerId server_id) const { return observed_ids_.contains(server_id); }
 
+  // The server may still run, and has not answered.
+  bool IsUnobserved(ServerId server_id) const;
+  // Such servers may be cut off only from the masters, and commit writes that no other receives.
+  bool HasUnobservedMajority(const Configuration& configuration) const;
+  // Whether the clocks observed so far have passed every write that preceded the first call.
+  bool HasObservedTablets(std::span<const TabletId> tablet_ids) const;
+
  private:
   void ExchangeTimestamps(ServerId server_id, Timestamp timestamp);
 
@@ -32,16 +40,19 @@ class ClockSynchronizer final : public StageTask {
 // Seals the dropped tablets, and then observes the hybrid clock of every live tablet server. The
 // drop's timestamp thus exceeds that of each earlier write to any other tablet, so that a scan at
 // such a timestamp fails, instead of omitting the dropped rows. A follower's clock has passed the
-// entries that it has received, so no tablet needs a leader for this.
+// entries that it has received, so no tablet needs a leader for this. If a kept tablet stays
+// unobserved, the drop is provisional until DropConfirmer has observed it.
 class RangeSealer final : public StageTask {
  public:
   RangeSealer(MasterContext& context, std::unique_ptr<TabletAlterer> sealer)
       : context_(context), sealer_(std::move(sealer)), synchronizer_(context) {}
 
   bool RunStep(const Table& table) override;
+  void AddOutcome(proto::CatalogCommand::AdvanceOperation& command) const override {
+    command.set_is_drop_provisional(is_drop_provisional_);
+  }
 
  private:
-  bool IsUnobserved(ServerId server_id) const;
   // Whether a tablet of any table with a member on an unobserved server satisfies `predicate`.
   bool HasUnobservedTablet(absl::FunctionRef<bool(TabletId, const Configuration&)> predicate) const;
 
@@ -49,6 +60,7 @@ class RangeSealer final : public StageTask {
   std::unique_ptr<TabletAlterer> sealer_;  // Null once it has finished.
   ClockSynchronizer synchronizer_;
   MonotonicTime seal_time_;
+  bool is_drop_provisional_ = false;
 };
 
 }  // namespace nyala::master

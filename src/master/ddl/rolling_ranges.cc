@@ -30,24 +30,25 @@ int64_t FindMajorityTime(std::vector<int64_t> times) {
 ClusterTime ComputeClusterTime(const Catalog& catalog, const ClusterView& view,
                                uint64_t master_wall_time_nanos) {
   const auto master_time = static_cast<int64_t>(master_wall_time_nanos / 1000);
-  HostValues<int64_t> live_server_times;
-  HostValues<int64_t> server_times;
-  HostValues<int64_t> empty_dead_times;
+  ServerValues<int64_t> live_server_times;
+  ServerValues<int64_t> server_times;
+  ServerValues<int64_t> empty_dead_times;
   for (const auto& [server_id, server] : view.servers()) {
     if (server.state == ServerState::kLost) continue;
+    const std::string& machine_id = server.info.machine_id();
     if (!server.IsLive() && catalog.load().GetServerLoad(server_id).member_count == 0) {
       if (server.mode == proto::SERVER_MODE_DRAINING) continue;
       if (server.state == ServerState::kDead) {
-        empty_dead_times.emplace_back(server.host, 0);
+        empty_dead_times.push_back({server.host, machine_id, 0});
         continue;
       }
     }
     const int64_t time =
         std::clamp<int64_t>(server.wall_time_ms, 0, kMaxTime / kMicrosPerMilli) * kMicrosPerMilli;
-    server_times.emplace_back(server.host, server.IsLive() ? time : 0);
-    if (server.IsLive()) live_server_times.emplace_back(server.host, time);
+    server_times.push_back({server.host, machine_id, server.IsLive() ? time : 0});
+    if (server.IsLive()) live_server_times.push_back({server.host, machine_id, time});
   }
-  std::vector<int64_t> live_times = SelectValuePerMachine(std::move(live_server_times));
+  std::vector<int64_t> live_times = SelectValuePerMachine(live_server_times, view.spans_kernels());
   if (live_times.size() < 3) {
     // The master may share its clock with a tablet server, so it only breaks a tie.
     live_times.push_back(master_time);
@@ -55,7 +56,8 @@ ClusterTime ComputeClusterTime(const Catalog& catalog, const ClusterView& view,
     server_times.insert(server_times.end(), empty_dead_times.begin(), empty_dead_times.end());
   }
   // A machine's time is known if one of its servers is live.
-  std::vector<int64_t> all_times = SelectValuePerMachine(std::move(server_times), std::greater());
+  std::vector<int64_t> all_times =
+      SelectValuePerMachine(server_times, view.spans_kernels(), std::greater());
   return {.current = FindMajorityTime(std::move(live_times)),
           .reached = std::min(master_time, FindMajorityTime(std::move(all_times)))};
 }

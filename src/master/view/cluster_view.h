@@ -144,6 +144,10 @@ class ClusterView final : public CatalogObserver {
   // From the next AdvanceTime() on, these servers are silent although they send heartbeats.
   void SetUnreachableServers(absl::btree_set<ServerId> ids) { unreachable_ids_ = std::move(ids); }
 
+  // See ClockEstimator::spans_kernels().
+  bool spans_kernels() const { return spans_kernels_; }
+  void set_spans_kernels(bool spans_kernels) { spans_kernels_ = spans_kernels; }
+
   const std::map<ServerId, ServerView>& servers() const { return servers_; }
   const ServerView* FindServer(ServerId server_id) const;
   const ServerView* FindServerByAddress(const std::string& address) const;
@@ -234,6 +238,7 @@ class ClusterView final : public CatalogObserver {
 
   const Catalog& catalog_;
   const MasterOptions& options_;
+  bool spans_kernels_ = false;
   Duration running_time_{};
   Duration registration_start_time_{};
   std::map<ServerId, ServerView> servers_;

@@ -156,20 +156,36 @@ absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
   return response;
 }
 
+// The count is made once per heartbeat interval, or when a server has registered.
 size_t HeartbeatService::CountMachines() {
-  const size_t address_count =
-      context_.catalog.servers().size() + context_.unregistered_servers.size();
-  if (std::exchange(counted_address_count_, address_count) == address_count) return machine_count_;
-  HostValues<int> registered_hosts;
-  for (const auto& [server_id, server] : context_.catalog.servers()) {
-    registered_hosts.emplace_back(GetHostName(server.address()), 0);
+  const ClusterView& view = context_.view;
+  const bool is_new_cluster = context_.catalog.tablets().size() == 0;
+  const size_t address_count = context_.catalog.servers().size() +
+                               (is_new_cluster ? context_.unregistered_servers.size() : 0);
+  if (std::exchange(counted_address_count_, address_count) == address_count &&
+      view.running_time() < next_count_time_) {
+    return machine_count_;
   }
-  HostValues<int> unregistered_hosts;
-  for (const auto& [address, server_id] : context_.unregistered_servers) {
-    unregistered_hosts.emplace_back(GetHostName(address), 0);
+  next_count_time_ = view.running_time() + view.GetHeartbeatInterval();
+  ServerValues<int> registered_servers;
+  for (const auto& [server_id, record] : context_.catalog.servers()) {
+    const ServerView* server = view.FindServer(server_id);
+    if (server == nullptr || server->state == ServerState::kLost ||
+        std::ranges::count(drained_server_ids_, server_id) != 0) {
+      continue;
+    }
+    registered_servers.push_back({server->host, server->info.machine_id()});
   }
-  machine_count_ = std::max(SelectValuePerMachine(std::move(registered_hosts)).size(),
-                            SelectValuePerMachine(std::move(unregistered_hosts)).size());
+  // The servers that started before the cluster may not be in the catalog yet.
+  ServerValues<int> unregistered_servers;
+  if (is_new_cluster) {
+    for (const auto& [address, server_id] : context_.unregistered_servers) {
+      unregistered_servers.push_back({GetHostName(address)});
+    }
+  }
+  machine_count_ =
+      std::max(SelectValuePerMachine(registered_servers, view.spans_kernels()).size(),
+               SelectValuePerMachine(unregistered_servers, view.spans_kernels()).size());
   return machine_count_;
 }
 
@@ -177,6 +193,9 @@ proto::ClockEstimate HeartbeatService::UpdateClockEstimate(const proto::Heartbea
   const int64_t wall_time_ms = request.wall_time_ms();
   replication::ClockEstimator& estimator = context_.host.GetHybridClock().estimator();
   const MonotonicTime now = context_.runtime.clock.GetMonotonicTime();
+  const std::string& machine_id = request.info().machine_id();
+  estimator.CompareMachineIds(context_.options.host.machine_id, machine_id);
+  context_.view.set_spans_kernels(estimator.spans_kernels());
   if (wall_time_ms > 0 && wall_time_ms < Duration::max() / 1ms) {
     estimator.AddTabletServerSample(
         request.server().address(), wall_time_ms * 1ms - now.time_since_epoch(), now,
@@ -186,7 +205,8 @@ proto::ClockEstimate HeartbeatService::UpdateClockEstimate(const proto::Heartbea
          .is_sole_master =
              context_.FindCatalogReplica() != nullptr && context_.ListMasters().size() == 1,
          .has_tablets = context_.catalog.tablets().size() > 0,
-         .max_sample_age = context_.view.GetLivenessTimeout()});
+         .max_sample_age = context_.view.GetLivenessTimeout()},
+        machine_id);
   }
   proto::ClockEstimate message;
   if (const auto& estimate = estimator.estimate()) {

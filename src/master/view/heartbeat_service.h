@@ -48,6 +48,7 @@ class HeartbeatService {
   size_t declared_lost_count_ = 0;
   size_t machine_count_ = 0;
   size_t counted_address_count_ = 0;  // From which `machine_count_` was computed.
+  Duration next_count_time_{};
   std::vector<ServerId> suspect_server_ids_;
   Duration suspect_list_time_{-1};  // The running time at which that list was made.
 };

@@ -92,6 +92,7 @@ class AssembledHost final : public Host {
     info.set_has_quarantined_data(HasQuarantinedData());
     info.set_retained_directory_count(retainer_.directory_count());
     info.set_missing_witnesses(activation_.DescribeMissingWitnesses());
+    *info.mutable_witnesses() = recruiter_.GetStatus();
     for (const TabletId id : ListAbsentTablets()) info.add_absent_tablet_ids(id.value());
     return info;
   }
@@ -285,12 +286,7 @@ class AssembledHost final : public Host {
     return {
         .check_hello =
             [this](const proto::PeerHello& hello) { return history_checker_.CheckHello(hello); },
-        .on_history_refused =
-            [this](const proto::PeerHello& hello) {
-              RejoinAsNewServer(
-                  absl::StrFormat("%s has witnessed a log position that this disk lacks",
-                                  hello.sender().address()));
-            },
+        .on_rollback_detected = [this](const std::string& reason) { RejoinAsNewServer(reason); },
         .on_peer_added = [this](ServerId server_id) { liveness_.OnPeerAdded(server_id); },
         .on_session_started =
             [this](ServerId server_id, bool is_new_boot) {

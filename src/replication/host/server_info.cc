@@ -33,6 +33,7 @@ proto::ServerInfo ServerInfoCollector::CollectInfo() {
   info.set_max_feature_level(GetRelease().feature_levels.max);
   info.set_synced_feature_level(replicas_.dependencies().server_state.synced_feature_level());
   info.set_http_address(environment.options.http_address);
+  info.set_machine_id(environment.options.machine_id);
   info.set_certificate_expiry_time(environment.runtime.network.GetCertificateExpiryTime());
   info.set_lagging_tablet_count(lagging_count_);
   info.set_corrupt_replica_count(corrupt_tablet_ids_.size());

@@ -151,22 +151,20 @@ void Liveness::UpdateAnnouncement(Peer& peer) {
 }
 
 void Liveness::UpdateClockBound(MonotonicTime now) {
-  const std::string own_host = GetHostName(environment_.options.advertised_address);
-  HostValues<Duration> offsets = {
-      {own_host, Duration(environment_.runtime.clock.GetWallTimeNanos()) - now.time_since_epoch()}};
-  bool has_other_machine = false;
+  const HostOptions& options = environment_.options;
+  ServerValues<std::optional<Duration>> servers = {
+      {GetHostName(options.advertised_address), options.machine_id,
+       Duration(environment_.runtime.clock.GetWallTimeNanos()) - now.time_since_epoch()}};
+  ClockEstimator& estimator = environment_.hybrid_clock.estimator();
   for (const auto& [server_id, peer] : peers_) {
-    std::string host = GetHostName(server_state_.GetAddress(server_id));
-    has_other_machine |= host != own_host;
+    const std::string& machine_id = peer.connection.machine_id();
+    estimator.CompareMachineIds(options.machine_id, machine_id);
+    servers.push_back({GetHostName(server_state_.GetAddress(server_id)), machine_id});
     if (peer.has_sent_frame && peer.state == PeerState::kLive) {
-      offsets.emplace_back(std::move(host), peer.connection.clock_offset());
+      servers.back().value = peer.connection.clock_offset();
     }
   }
-  // A cluster on one machine has no other clock to wait for.
-  if (!has_other_machine) {
-    for (auto& [host, offset] : offsets) host.clear();
-  }
-  environment_.hybrid_clock.estimator().SetPeerOffsets(SelectValuePerMachine(std::move(offsets)));
+  estimator.SetPeerOffsets(SelectOffsetPerMachine(servers, estimator.spans_kernels()));
 }
 
 }  // namespace nyala::replication

@@ -9,8 +9,8 @@ FeatureLevelRange GetUsableLevels(const ServerState& state) {
 
 }  // namespace
 
-void SendHello(const ServerState& state, rpc::FrameConnection& connection, ServerId recipient_id,
-               proto::PeerHello::Verdict verdict) {
+proto::PeerHello MakeHello(const ServerState& state, ServerId recipient_id,
+                           proto::PeerHello::Verdict verdict) {
   proto::PeerHello hello;
   hello.set_min_feature_level(GetUsableLevels(state).min);
   hello.set_max_feature_level(GetUsableLevels(state).max);
@@ -19,6 +19,10 @@ void SendHello(const ServerState& state, rpc::FrameConnection& connection, Serve
   hello.set_recipient_id(recipient_id.value());
   *hello.mutable_boot_history() = state.GetBootHistory();
   hello.set_verdict(verdict);
+  return hello;
+}
+
+void SendHello(const proto::PeerHello& hello, rpc::FrameConnection& connection) {
   connection.QueueFrame(rpc::FrameType::kPeerHello, {SharedBuffer(hello.SerializeAsString())});
   connection.Flush();
 }
@@ -31,15 +35,18 @@ bool CheckHello(const ServerState& state, TransportCallbacks& callbacks,
       !state.cluster_id() || hello.cluster_id() != state.cluster_id().value() || !sender_id ||
       hello.recipient_id() != state.server_id().value() || sender_id == state.server_id() ||
       hello.boot_history().positions().empty()) {
-    SendHello(state, connection, sender_id, proto::PeerHello::WRONG_RECIPIENT);
+    SendHello(MakeHello(state, sender_id, proto::PeerHello::WRONG_RECIPIENT), connection);
     return false;
   }
   if (hello.verdict() == proto::PeerHello::ROLLED_BACK) {
-    callbacks.on_history_refused(hello);
+    callbacks.on_rollback_detected(hello.sender().address() +
+                                   " has witnessed a log position that this disk lacks");
     return false;
   }
   const proto::PeerHello::Verdict verdict = callbacks.check_hello(hello);
-  if (verdict != proto::PeerHello::ACCEPTED) SendHello(state, connection, sender_id, verdict);
+  if (verdict != proto::PeerHello::ACCEPTED) {
+    SendHello(MakeHello(state, sender_id, verdict), connection);
+  }
   return verdict == proto::PeerHello::ACCEPTED;
 }
 

@@ -8,8 +8,9 @@
 
 namespace nyala::replication {
 
-void SendHello(const ServerState& state, rpc::FrameConnection& connection, ServerId recipient_id,
-               proto::PeerHello::Verdict verdict = proto::PeerHello::ACCEPTED);
+proto::PeerHello MakeHello(const ServerState& state, ServerId recipient_id,
+                           proto::PeerHello::Verdict verdict = proto::PeerHello::ACCEPTED);
+void SendHello(const proto::PeerHello& hello, rpc::FrameConnection& connection);
 
 // Checks `hello` against this server's identity, and passes it to `callbacks`. Unless it returns
 // true, it has told the other side why, and `connection` must be closed.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "replication/transport/frame_header.h"
 #include "replication/transport/handshake.h"
 #include "replication/transport/peer_transport.h"
 
@@ -14,31 +15,6 @@ constexpr Duration kMaxDialDelay = 500ms;
 constexpr Duration kUnusedTimeout = 5s;
 constexpr int kRoundTripsPerHandshake = 4;
 constexpr double kMinBusyPercent = 15;
-
-// Precedes the body of every frame. A heartbeat is a frame of Channel::kRaft without messages.
-struct FrameHeader {
-  static constexpr uint32_t kIsServing = 1;
-  static constexpr uint32_t kHasDroppedMessages = 2;
-  static constexpr uint32_t kNeedsConnection = 4;
-  static constexpr uint32_t kIsBusy = 8;
-  static constexpr uint32_t kIsDiskFull = 16;
-  static constexpr uint32_t kHasTraffic = 32;
-  static constexpr uint32_t kIsSaturated = 1024;
-  static constexpr uint32_t kIsOutOfService = 2048;
-
-  uint16_t flags = 0;
-  uint8_t channel = 0;
-  uint8_t frame_interval_millis = 0;
-  uint32_t heartbeat_interval_millis = 0;
-  uint32_t min_timeout_millis = 0;
-  uint32_t sync_latency_micros = 0;
-  uint64_t send_time_nanos = 0;  // By the sender's monotonic clock.
-  uint64_t echo_time_nanos = 0;  // `send_time_nanos` plus Session::echo_offset, or zero.
-  Timestamp timestamp = 0;
-  uint64_t wall_time_nanos = 0;
-  uint64_t witnessed_offset = 0;
-  uint64_t synced_bytes = 0;
-};
 
 uint64_t ToNanos(MonotonicTime time) { return time.time_since_epoch().count(); }
 
@@ -66,6 +42,7 @@ PeerConnection::PeerConnection(PeerTransport& transport, ServerId server_id)
     : transport_(transport),
       environment_(transport.environment_),
       server_id_(server_id),
+      sent_frames_(ToNanos(environment_.GetTime())),
       dial_timer_(environment_.runtime.executor),
       last_used_time_(environment_.GetTime()) {}
 
@@ -92,7 +69,29 @@ void PeerConnection::Dial() {
   if (!is_referenced() || address.empty()) return;
   const Runtime& runtime = environment_.runtime;
   SetConnection(rpc::FrameConnection::Create(runtime, runtime.network.Connect(address)));
-  SendHello(transport_.server_state_, *connection_, server_id_);
+  SendOwnHello();
+}
+
+void PeerConnection::SendOwnHello() {
+  proto::PeerHello hello = MakeHello(transport_.server_state_, server_id_);
+  hello.set_machine_id(environment_.options.machine_id);
+  if (last_raft_frame_time_nanos_ != 0) {
+    hello.mutable_last_frame()->set_boot_id(boot_id_.value());
+    hello.mutable_last_frame()->set_send_time_nanos(last_raft_frame_time_nanos_);
+  }
+  SendHello(hello, *connection_);
+}
+
+bool PeerConnection::CheckLastFrame(const proto::PeerHello& hello) {
+  if (BootId(hello.last_frame().boot_id()) != transport_.server_state_.boot_id() ||
+      sent_frames_.MayHaveSent(hello.last_frame().send_time_nanos())) {
+    return true;
+  }
+  transport_.callbacks_.on_rollback_detected(
+      hello.sender().address() +
+      " has received Raft messages that this process has forgotten, so it has resumed from an old "
+      "memory image");
+  return false;
 }
 
 Duration PeerConnection::GetHandshakeAllowance() const {
@@ -152,6 +151,7 @@ void PeerConnection::OnAddressChanged() {
 
 void PeerConnection::AcceptConnection(std::unique_ptr<rpc::FrameConnection> connection,
                                       const proto::PeerHello& hello) {
+  if (!CheckLastFrame(hello)) return;
   ServerState& state = transport_.server_state_;
   const bool is_new_address = state.SetAddress(server_id_, hello.sender().address());
   const MonotonicTime recent_time =
@@ -168,7 +168,7 @@ void PeerConnection::AcceptConnection(std::unique_ptr<rpc::FrameConnection> conn
     ProbeRoundTrip();
   }
   SetConnection(std::move(connection));
-  SendHello(state, *connection_, server_id_);
+  SendOwnHello();
   BeginSession(hello);
 }
 
@@ -178,7 +178,7 @@ void PeerConnection::OnHello(const SharedBuffer& body) {
   responder_id_ = ServerId(hello.sender().server_id());
   if (responder_id_ != server_id_ ||
       !CheckHello(transport_.server_state_, transport_.callbacks_, hello, *connection_) ||
-      session_) {
+      session_ || !CheckLastFrame(hello)) {
     Disconnect(true);
     return;
   }
@@ -190,6 +190,9 @@ void PeerConnection::BeginSession(const proto::PeerHello& hello) {
   has_dropped_messages_ = true;
   last_used_time_ = last_received_time_ = environment_.GetTime();
   const bool is_new_boot = std::exchange(boot_id_, GetBootId(hello)) != GetBootId(hello);
+  if (is_new_boot) last_raft_frame_time_nanos_ = 0;
+  machine_id_ = hello.machine_id();
+  sent_frames_ = SentFrameHistory(ToNanos(environment_.GetTime()));
   transport_.callbacks_.on_session_started(server_id_, is_new_boot);
   SendHeartbeat();
 }
@@ -236,12 +239,16 @@ void PeerConnection::OnFrame(const SharedBuffer& body) {
     callbacks.on_raft_messages_dropped(server_id_);
   }
 
+  if (channel == Channel::kRaft && !payload.empty()) {
+    last_raft_frame_time_nanos_ = header.send_time_nanos;
+  }
   const bool is_valid = channel == Channel::kRaft
                             ? payload.empty() || DeliverRaftMessages(body.Slice(payload))
                             : transport_.DeliverControlMessage(server_id_, channel, payload);
   if (!is_valid) return Disconnect(false);
   if (session_ && header.synced_bytes > session_->credited_bytes) {
     session_->credited_bytes = header.synced_bytes;
+    sent_frames_.AcknowledgeBytes(header.synced_bytes);
     callbacks.on_send_window_opened(server_id_);
   }
 }
@@ -323,6 +330,9 @@ void PeerConnection::QueueFrame(Channel channel, std::vector<SharedBuffer> piece
   std::string prefix;
   AppendFixed(prefix, header);
 
+  if (channel == Channel::kRaft && !pieces.empty()) {
+    sent_frames_.AddFrame(header.send_time_nanos, session_->sent_bytes);
+  }
   session_->reported_synced_bytes = session_->synced_bytes;
   connection_->QueueFrame(rpc::FrameType::kPeerMessages, prefix, std::move(pieces));
   has_unflushed_frames_ = true;

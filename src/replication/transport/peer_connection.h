@@ -6,6 +6,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -13,6 +14,7 @@
 #include "replication/host_environment.h"
 #include "replication/transport/frame_pacer.h"
 #include "replication/transport/message_coding.h"
+#include "replication/transport/sent_frame_history.h"
 #include "replication/transport/transport_events.h"
 #include "rpc/frame_connection.h"
 #include "wal/write_ahead_log.h"
@@ -50,6 +52,9 @@ class PeerConnection {
 
   // The server that last answered at the peer's address. Zero if none has.
   ServerId responder_id() const { return responder_id_; }
+
+  // Of the peer's last hello. See HostOptions.
+  const std::string& machine_id() const { return machine_id_; }
 
   // While disabled, Raft messages are dropped in both directions.
   void SetRaftMessagesEnabled(bool is_enabled);
@@ -114,6 +119,9 @@ class PeerConnection {
   };
 
   void Dial();
+  void SendOwnHello();
+  // Calls `on_rollback_detected` and returns false if this process has not sent the hello's frame.
+  bool CheckLastFrame(const proto::PeerHello& hello);
   // The time that a dial needs because of the distance. Zero until a probe has succeeded.
   Duration GetHandshakeAllowance() const;
   // Called before an unanswered dial is abandoned.
@@ -131,6 +139,10 @@ class PeerConnection {
   const ServerId server_id_;
   ServerId responder_id_;
   BootId boot_id_;
+  std::string machine_id_;
+  // The send time of the last frame with Raft messages from that boot, or zero.
+  uint64_t last_raft_frame_time_nanos_ = 0;
+  SentFrameHistory sent_frames_;  // Outlasts its session.
   int reference_count_ = 0;
 
   std::unique_ptr<rpc::FrameConnection> connection_;  // Without a session, it is being dialed.

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 
 #include "absl/functional/any_invocable.h"
 #include "base/ids.h"
@@ -44,8 +45,8 @@ struct TransportCallbacks {
   // Judges the boot history in a hello from a server of this cluster. Only ACCEPTED starts a
   // session. ROLLED_BACK is sent back.
   absl::AnyInvocable<proto::PeerHello::Verdict(const proto::PeerHello&)> check_hello;
-  // The sender of the hello has refused this server's boot history.
-  absl::AnyInvocable<void(const proto::PeerHello&)> on_history_refused;
+  // A hello shows that this server's disk or memory is older than its sender has seen.
+  absl::AnyInvocable<void(const std::string& reason)> on_rollback_detected;
 
   absl::AnyInvocable<void(ServerId)> on_peer_added;
   // Control messages can be sent from now on. Those of an earlier session may have been lost.

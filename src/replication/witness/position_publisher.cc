@@ -6,6 +6,7 @@
 
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
+#include "base/host_name.h"
 #include "replication/witness/witness_selection.h"
 
 namespace nyala::replication {
@@ -34,6 +35,7 @@ PositionPublisher::PositionPublisher(HostEnvironment& environment, SharedLog& lo
       tick_timer_(environment.runtime.executor) {}
 
 void PositionPublisher::Start() {
+  if (configuration().spans_kernels()) environment_.hybrid_clock.estimator().RecordOtherKernel();
   UseConfiguration();
   tick_timer_.Start(environment_.GetTime(), [this] { Tick(); });
 }
@@ -247,6 +249,11 @@ void PositionPublisher::Tick() {
   for (const auto& [witness_id, link] : links_) {
     if (now - link->last_call_time >= kRepetitionInterval) link->sent_offset = 0;
   }
+  if (environment_.hybrid_clock.estimator().spans_kernels() && !configuration().spans_kernels()) {
+    proto::WitnessConfiguration updated = configuration();
+    updated.set_spans_kernels(true);
+    server_state_.SetWitnessConfiguration(std::move(updated));
+  }
   PublishPosition();
   UpdateWitnessedOffset();
   ReportSilentWitnesses();
@@ -275,6 +282,9 @@ void PositionPublisher::CallWitness(ServerId witness_id, Link& link) {
     request.set_tablet_server_address(environment_.options.advertised_address);
   }
   *request.mutable_boot_history() = server_state_.GetBootHistory();
+  // A new server has just reached a master, and may not know of the other machines yet.
+  request.set_needs_wall_time(request.boot_history().positions_size() > 1 &&
+                              environment_.hybrid_clock.estimator().NeedsFallback());
   int& open_count = link.sent_offset < GetPosition() ? link.open_call_count : link.open_check_count;
   link.sent_offset = GetPosition();
   request.mutable_boot_history()->mutable_positions()->rbegin()->set_offset(link.sent_offset);
@@ -296,6 +306,7 @@ void PositionPublisher::CallWitness(ServerId witness_id, Link& link) {
           link->answered_check = std::max(link->answered_check, check);
           link->last_answer_time = now;
           link->failure_start_time.reset();
+          RecordClock(*link, reply->message);
           // kMaxOpenCallCount may have held back the position that completes the change.
           if (IsChangingWitnesses() && link->sent_offset <= configuration_ticket_)
             PublishPosition();
@@ -350,6 +361,28 @@ bool PositionPublisher::AcceptResponse(ServerId witness_id, Link& link,
     return false;
   }
   return responder_id == witness_id && response.verdict() == proto::HISTORY_ACCEPTED;
+}
+
+// A master counts only under another kernel, since it may share this machine under another name.
+void PositionPublisher::RecordClock(Link& link, const proto::WitnessResponse& response) {
+  const HostOptions& options = environment_.options;
+  link.clock_offset.reset();
+  if (response.wall_time() == 0 ||
+      (response.is_master() && response.machine_id() == options.machine_id)) {
+    return;
+  }
+  const Duration now = environment_.GetTime().time_since_epoch();
+  link.clock_offset = Duration(response.wall_time()) - now;
+  link.machine_id = response.machine_id();
+  ServerValues<std::optional<Duration>> servers = {
+      {GetHostName(options.advertised_address), options.machine_id,
+       Duration(environment_.runtime.clock.GetWallTimeNanos()) - now}};
+  for (const auto& [witness_id, other] : links_) {
+    servers.push_back({GetHostName(server_state_.GetAddress(witness_id)), other->machine_id,
+                       IsSilent(*other) ? std::nullopt : other->clock_offset});
+  }
+  ClockEstimator& estimator = environment_.hybrid_clock.estimator();
+  estimator.SetWitnessOffsets(SelectOffsetPerMachine(servers, estimator.spans_kernels()));
 }
 
 uint64_t PositionPublisher::GetQuorumValue(uint64_t Link::*answer) const {

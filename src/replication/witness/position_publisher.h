@@ -73,6 +73,11 @@ class PositionPublisher {
   // Starts a change of witnesses, which ends once the old and the new ones have synced it.
   void ChangeWitnesses(MemberList members);
 
+  // Whether a start from this disk would need only the present witnesses.
+  bool IsChangeComplete() const {
+    return !IsChangingWitnesses() && log_.IsSynced(configuration_ticket_);
+  }
+
   // See BootValidator::SetDrainingServers().
   void SetDrainingServers(std::vector<ServerId> server_ids, std::vector<ServerId> drained_ids) {
     draining_server_ids_ = std::move(server_ids);
@@ -102,6 +107,8 @@ class PositionPublisher {
     MonotonicTime last_call_time;
     std::optional<MonotonicTime> last_answer_time;
     std::optional<MonotonicTime> failure_start_time;
+    std::optional<Duration> clock_offset;  // Of the last answer, if it counts; see ClockEstimator.
+    std::string machine_id;
     bool is_replaced = false;
     bool has_new_successor = false;  // Unlike a server that has moved, it proves a lost disk.
     bool has_diverged = false;
@@ -139,6 +146,7 @@ class PositionPublisher {
   bool IsSuccessor(ServerId responder_id, ServerId witness_id) const;
   bool AcceptResponse(ServerId witness_id, Link& link, const proto::WitnessResponse& response,
                       bool was_confirmed);
+  void RecordClock(Link& link, const proto::WitnessResponse& response);
 
   HostEnvironment& environment_;
   SharedLog& log_;

@@ -41,6 +41,21 @@ bool WitnessRecruiter::HasFoundNoWitness() const {
   return last_probe_time_ && server_state_.witness_configuration().members().empty();
 }
 
+proto::WitnessStatus WitnessRecruiter::GetStatus() const {
+  proto::WitnessStatus status;
+  status.set_is_changing(!publisher_.IsChangeComplete());
+  status.set_known_server_count(known_server_count_);
+  for (const auto& member : server_state_.witness_configuration().members()) {
+    const ServerId server_id(member.server_id());
+    status.add_server_ids(server_id.value());
+    if (publisher_.IsLost(server_id) ||
+        publisher_.GetFailureDuration(server_id) >= kWitnessReplacementDelay) {
+      status.set_is_changing(true);
+    }
+  }
+  return status;
+}
+
 void WitnessRecruiter::CheckWitnesses() {
   const MonotonicTime now = environment_.GetTime();
   const Duration interval = GetProbeInterval();
@@ -73,7 +88,7 @@ Duration WitnessRecruiter::GetProbeInterval() const {
   const bool has_new_address = HasNewAddress();
   // Only a new or returning machine or location could improve such witnesses.
   if (same_role_count == kMaxWitnessCount)
-    return has_new_address || has_silent_candidate_ ? 10s : 10min;
+    return has_new_address || silent_candidate_count_ > 0 ? 10s : 10min;
   if (has_new_address) return {};
   if (retry_delay_ && *retry_delay_ < (live_count == 0 ? kUrgentCheckInterval : kCheckInterval)) {
     return *retry_delay_;
@@ -117,7 +132,7 @@ std::vector<std::string> WitnessRecruiter::ChooseAddressesToProbe() const {
 }
 
 void WitnessRecruiter::ProbeCandidates() {
-  has_silent_candidate_ = false;
+  silent_candidate_count_ = 0;
   has_joining_candidate_ = false;
   if (HasNewAddress()) retry_delay_.reset();
   if (server_state_.cluster_id()) {
@@ -126,7 +141,7 @@ void WitnessRecruiter::ProbeCandidates() {
       environment_.rpc_client.Call<proto::WitnessResponse>(
           {.address = address, .cluster_id = server_state_.cluster_id(), .timeout = kProbeTimeout},
           proto::METHOD_WITNESS, proto::WitnessRequest(), {}, [this, address](const auto& reply) {
-            has_silent_candidate_ |= !reply.ok();
+            if (!reply.ok()) ++silent_candidate_count_;
             has_joining_candidate_ |=
                 absl::IsUnavailable(reply.status()) && !rpc::WasNeverSent(reply.status());
             if (reply.ok()) {
@@ -167,13 +182,15 @@ bool WitnessRecruiter::IsSilentRemovedMaster(
 
 void WitnessRecruiter::FinishProbes() {
   last_probe_time_ = environment_.GetTime();
+  known_server_count_ = probed_address_count_ - silent_candidate_count_;
   ScheduleProbeRetry();
   std::vector<WitnessCandidate> candidates = std::exchange(candidates_, {});
   const std::string& machine_id = environment_.options.machine_id;
+  ClockEstimator& estimator = environment_.hybrid_clock.estimator();
   absl::btree_set<ServerId> responder_ids;
   for (const WitnessCandidate& candidate : candidates) {
     responder_ids.insert(candidate.server_id);
-    has_seen_other_machine_ |= !candidate.machine_id.empty() && candidate.machine_id != machine_id;
+    estimator.CompareMachineIds(machine_id, candidate.machine_id);
   }
   // A change that cannot complete would still add its witnesses to those that a start needs.
   // A lost witness is replaced anyway, so that its successor learns a position that is later than
@@ -223,7 +240,7 @@ void WitnessRecruiter::FinishProbes() {
   const std::vector<WitnessCandidate> selected =
       SelectWitnesses({.address = environment_.options.advertised_address,
                        .location = environment_.options.location,
-                       .machine_id = has_seen_other_machine_ ? machine_id : "",
+                       .machine_id = estimator.spans_kernels() ? machine_id : "",
                        .is_master = server_state_.is_master()},
                       std::move(candidates), ListPeerAddresses());
   if (selected.size() < kMaxWitnessCount) ++sample_seed_;

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "proto/health.pb.h"
 #include "replication/witness/position_publisher.h"
 #include "replication/witness/witness_selection.h"
 
@@ -29,6 +30,8 @@ class WitnessRecruiter {
   // The server has no witness, and has found no candidate since its start.
   bool HasFoundNoWitness() const;
 
+  proto::WitnessStatus GetStatus() const;
+
  private:
   bool HasNewAddress() const { return server_state_.addresses().size() != probed_address_count_; }
   void CheckWitnesses();
@@ -49,12 +52,12 @@ class WitnessRecruiter {
   uint64_t sample_seed_;
   std::vector<WitnessCandidate> candidates_;  // Those that have answered the open probes.
   size_t open_probe_count_ = 0;
-  bool has_silent_candidate_ = false;    // In the last probes.
-  bool has_joining_candidate_ = false;   // Likewise.
-  bool has_seen_other_machine_ = false;  // Until then, a host name stands for a machine.
+  size_t silent_candidate_count_ = 0;   // In the last probes.
+  bool has_joining_candidate_ = false;  // Likewise.
   std::optional<MonotonicTime> last_probe_time_;
   std::optional<Duration> retry_delay_;  // Set while a candidate is joining the cluster.
   size_t probed_address_count_ = 0;      // The number of known addresses at the last probes.
+  size_t known_server_count_ = 0;        // See WitnessStatus.known_server_count.
 };
 
 }  // namespace nyala::replication

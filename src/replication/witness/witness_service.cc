@@ -34,6 +34,9 @@ void WitnessService::HandleRequest(const proto::WitnessRequest& request, rpc::Se
   response.set_is_master(server_state_.is_master());
   response.set_location(environment_.options.location);
   response.set_machine_id(environment_.options.machine_id);
+  if (request.needs_wall_time()) {
+    response.set_wall_time(environment_.runtime.clock.GetWallTimeNanos());
+  }
   response.set_is_leaving(server_state_.is_master() && !has_replicas_());
   *response.mutable_boot_history() = server_state_.GetBootHistory();
   const ServerId sender_id(request.sender_id());

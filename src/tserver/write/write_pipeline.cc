@@ -200,6 +200,14 @@ bool WritePipeline::ResolveWithoutExecuting(Write& write) {
     RefuseFirstWrite(std::move(error));
     return true;
   }
+  // The write's timestamp would follow the last one, which may be older than the history retention.
+  if (!context.GetHybridClock().estimator().estimate()) {
+    RefuseFirstWrite(MakeOverloadedError(
+        "the server has not compared its clock with another machine's since its start; start the "
+        "other servers",
+        context.runtime.random.AddJitter(100ms)));
+    return true;
+  }
   if (!tablet_.replica().HasAppendQuorum()) {
     RefuseFirstWrite(MakeStallError(context.runtime));
     return true;

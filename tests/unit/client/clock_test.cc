@@ -1,4 +1,7 @@
 // Wrong and skewed wall clocks.
+#include <algorithm>
+#include <array>
+
 #include "unit/client/simulated_cluster_fixture.h"
 
 namespace nyala::client {
@@ -84,6 +87,25 @@ TEST_F(WrongClockTest, ServerWithoutPeersFollowsTheOtherTabletServers) {
   }
 }
 
+TEST_F(WrongClockTest, ServerWithoutPeersAndMastersFollowsItsWitnesses) {
+  TableDefinition definition = DefineHashTable();
+  definition.replication_factor = 1;
+  CreateTable(definition, MakePairs(0, 24));
+  int64_t id = 0;
+  while (GetNode(LocateId(id).leader_address).name() != "tserver0") ++id;
+  CrashMasters();
+  for (const Duration skew : {0h, 48h, -48h}) {
+    GetNode("tserver0").Crash(CrashKind::kKill);
+    SetMachineSkew(skew);
+    world().RunFor(1min);
+    GetNode("tserver0").Start();
+    // A write to another server would let the client carry a current timestamp.
+    const WriteResult result = client().Write(Operation::kUpsert, {{id, 1}});
+    ASSERT_THAT(result, IsOk());
+    EXPECT_LT(std::chrono::abs(Duration(result.timestamp - GetTrueTime())) / 1s, 3);
+  }
+}
+
 TEST_F(WrongClockTest, MachineWithASlowClockStopsNoRollingRange) {
   TableDefinition definition = DefineHashTable(2);
   definition.columns[0].type.kind = TypeKind::kTimestamp;
@@ -94,6 +116,42 @@ TEST_F(WrongClockTest, MachineWithASlowClockStopsNoRollingRange) {
   SetMachineSkew(-1h);
   world().RunFor(45s);
   EXPECT_THAT(client().Write(Operation::kInsert, {{GetTrueTime() / 1000, 1}}), IsOk());
+}
+
+// The masters and three of five tablet servers are containers on one machine.
+class SharedKernelTest : public ClockFixture {
+ protected:
+  std::string GetMachineId(const std::string& node_name) const override {
+    return std::ranges::count(kContainerNames, node_name) != 0 ? "shared" : node_name;
+  }
+
+  static constexpr std::array kContainerNames = {"master0",  "master1",  "master2",
+                                                 "tserver0", "tserver1", "tserver2"};
+};
+
+TEST_F(SharedKernelTest, FastClockMovesNoTimestampAndDropsNoRollingRange) {
+  TableDefinition definition = DefineHashTable();
+  definition.columns[0].type.kind = TypeKind::kTimestamp;
+  definition.range_columns = {"id"};
+  definition.rolling_ranges = {1h, 2h, /*ahead_count=*/1};
+  const Pairs rows = {{GetTrueTime() / 1000, 1}};
+  CreateTable(definition, rows);
+  const auto expect_current_time = [&] {
+    world().RunFor(20s);
+    EXPECT_EQ(client().ScanSorted().value(), rows);
+    const WriteResult result = client().Write(Operation::kUpsert, rows);
+    EXPECT_LT(std::chrono::abs(Duration(result.timestamp - GetTrueTime())) / 1s, 3);
+  };
+  for (const char* name : kContainerNames) GetNode(name).clock().SetWallSkew(48h);
+  expect_current_time();
+
+  // After this start, only the disks know of the other kernels.
+  world().network().Partition({"tserver3", "tserver4"});
+  for (const char* name : kContainerNames) GetNode(name).Crash(CrashKind::kPowerLoss);
+  for (const char* name : kContainerNames) GetNode(name).Start();
+  world().RunFor(10s);
+  world().network().Heal();
+  expect_current_time();
 }
 
 // Two tablets without a common server, whose clocks learn nothing from each other between two

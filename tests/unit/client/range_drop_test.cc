@@ -84,6 +84,52 @@ TEST_F(RangeDropTest, DropFollowsAnEarlierWriteToAnIsolatedServerThatScannedAFut
   EXPECT_EQ(client().ScanSorted().value(), (Pairs{{100, 1}}));
 }
 
+// The replicas of two tablets share no server.
+class ReplicatedRangeDropTest : public SimulatedClusterFixture {
+ protected:
+  ReplicatedRangeDropTest() : SimulatedClusterFixture(/*tserver_count=*/6) {}
+};
+
+TEST_F(ReplicatedRangeDropTest, DropFollowsAnEarlierWriteToIsolatedServersWithAWrongEstimate) {
+  TableDefinition definition = DefineRangeTable();
+  definition.hash_columns.clear();
+  definition.hash_bucket_count = 0;
+  CreateTable(definition, {{0, 1}});
+  TestClient& writer = OpenOtherClient();
+  ASSERT_THAT(writer.ScanSorted(), IsOk());
+  std::vector<std::string> fast_names;
+  for (const std::string& address : LocateId(100).voter_addresses) {
+    if (std::ranges::count(LocateId(0).voter_addresses, address) == 0) {
+      fast_names.push_back(GetNode(address).name());
+    }
+  }
+  ASSERT_EQ(fast_names.size(), 3);
+  const auto set_skew = [&](Duration skew) {
+    for (const std::string& name : fast_names) GetNode(name).clock().SetWallSkew(skew);
+  };
+  fast_names.push_back(writer.name());
+  world().network().Partition(fast_names);
+  set_skew(1min);
+  world().RunFor(10s);
+  const WriteResult write = writer.Write(Operation::kInsert, {{100, 1}});
+  ASSERT_THAT(write, IsOk());
+  ASSERT_THAT(client().AlterTable({.drop_ranges = {MakeRange(0, 100)}}), IsOk());
+  set_skew(0s);
+  world().RunFor(1min);
+
+  ScanOptions scan{.filters = {{"id", PredicateKind::kEqual, {0}}}};
+  EXPECT_EQ(client().ScanSorted(scan).value(), Pairs());
+  scan.timestamp = write.timestamp;
+  const auto is_refused = HasError(absl::StatusCode::kFailedPrecondition, "was dropped");
+  EXPECT_THAT(client().ScanSorted(scan), is_refused);
+
+  world().network().Heal();
+  world().RunFor(10s);
+  EXPECT_THAT(writer.ScanSorted(scan), is_refused);
+  scan.timestamp = client().Write(Operation::kInsert, {{101, 1}}).timestamp;
+  EXPECT_THAT(client().ScanSorted(scan), IsOk());
+}
+
 TEST_F(RangeDropTest, DropAdvancesNoClockWhileEveryTabletHasALiveMajority) {
   CreateTable(DefineRangeTable());
   GetNode(LocateId(100).leader_address).Crash(simulation::CrashKind::kKill);

@@ -102,6 +102,7 @@ void SimulatedClusterFixture::StartServers() {
     SimulatedNode& node = world_.AddNode(name);
     const replication::HostOptions host{.data_directory = "/data",
                                         .advertised_address = name + ":7051",
+                                        .machine_id = GetMachineId(name),
                                         .log_file_bytes = 256 * kKiB};
     const auto program = [&node, host, start] { node.Own(start(node.runtime(), host).value()); };
     node.SetProgram(program);

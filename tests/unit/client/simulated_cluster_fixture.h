@@ -98,6 +98,7 @@ class SimulatedClusterFixture : public testing::Test {
   void SetUp() override;
 
   virtual bool ShouldRelayHeartbeats() const { return true; }
+  virtual std::string GetMachineId(const std::string& /*node_name*/) const { return ""; }
   void StartServers();
   TestClient& AddClient(CoreOptions options = {});
 

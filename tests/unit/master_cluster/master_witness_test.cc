@@ -2,6 +2,9 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
+#include "diagnosis/verdict.h"
 #include "unit/master/model/table_requests.h"
 #include "unit/master_cluster/test_cluster.h"
 
@@ -143,24 +146,59 @@ TEST(MasterWitnessTest, StartWaitsForTheRemainingMastersButNotForRemovedOnes) {
   EXPECT_TRUE(cluster.world.RunUntil(is_active, 10s));
 }
 
-// An expected failure: see journal/bugs/restart-before-witnesses-are-chosen.md.
-TEST(MasterWitnessTest, KnownIssueStartJustAfterInitializationWaitsForBothWitnesses) {
+void WaitForHealthyVerdict(TestCluster& cluster) {
+  const Duration deadline = cluster.world.now() + 1min;
+  while (true) {
+    const proto::GetClusterStatusResponse status = cluster.GetClusterStatus();
+    if (std::ranges::count_if(status.tservers(), &proto::ServerStatus::is_live) ==
+            std::ssize(cluster.tservers) &&
+        diagnosis::AssessCluster(status).GetState() <= HealthState::kWarning) {
+      return;
+    }
+    ASSERT_LT(cluster.world.now(), deadline);
+    cluster.world.RunFor(5ms);
+  }
+}
+
+TEST(MasterWitnessTest, VerdictAfterInitializationWaitsForTheChoiceOfWitnesses) {
   TestCluster cluster(0);
   cluster.InitializeCluster();
-  TestServer& restarted_master = cluster.masters[1];
-  const auto is_active = [&] { return restarted_master.GetHost().IsActive(); };
   cluster.world.RunFor(1s);
-  ASSERT_TRUE(is_active());
+  std::vector<TestServer*> followers;
+  for (TestServer& master : cluster.masters) {
+    if (&master != &cluster.WaitForLeaderMaster()) followers.push_back(&master);
+  }
+  TestServer& restarted_master = *followers[0];
   // The first heartbeats of the tablet servers miss this master.
+  for (int count = 0; count < 3; ++count) {
+    cluster.world.network().SetLinkBlocked(cluster.AddTabletServer().node.name(),
+                                           restarted_master.node.name(), true);
+  }
+  cluster.world.events().ScheduleAfter(5s, [&] { cluster.world.network().Heal(); });
+  WaitForHealthyVerdict(cluster);
   restarted_master.node.Crash(CrashKind::kKill);
-  for (int count = 0; count < 3; ++count) cluster.AddTabletServer();
-  cluster.world.RunFor(100ms);
-  cluster.masters[2].node.Crash(CrashKind::kKill);
+  followers[1]->node.Crash(CrashKind::kKill);
   restarted_master.node.Start();
-  const bool has_started = cluster.world.RunUntil(is_active, 30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_started), "has_started");
-  cluster.masters[2].node.Start();
-  EXPECT_TRUE(cluster.world.RunUntil(is_active, 10s));
+  EXPECT_TRUE(cluster.world.RunUntil([&] { return restarted_master.GetHost().IsActive(); }, 30s))
+      << restarted_master.GetHost().DescribeInactivity();
+}
+
+TEST(MasterWitnessTest, HealthyVerdictAfterTheRepairOfAWipedServerSurvivesTheNextFailure) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    TestCluster cluster(3, seed);
+    cluster.InitializeCluster();
+    const auto locations =
+        cluster.ListLocations(cluster.CreateTable(MakeCreateRequest("a", 4)).value());
+    cluster.world.RunFor(4s + static_cast<int>(seed) * 200ms);
+    cluster.tservers[1].RestartWithEmptyDisk();
+    cluster.WaitUntil([&] { return cluster.HasHealthyTablets(4); });
+    WaitForHealthyVerdict(cluster);
+    cluster.tservers[2].node.Crash(CrashKind::kKill);
+    cluster.world.RunFor(10s);
+    for (const proto::TabletLocation& location : locations) {
+      EXPECT_NE(cluster.FindLeader(TabletId(location.tablet_id())), nullptr) << "seed " << seed;
+    }
+  }
 }
 
 TEST(MasterWitnessTest, ServerThatRefusedAProbeWhileJoiningSoonReplacesAMaster) {

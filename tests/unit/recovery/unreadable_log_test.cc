@@ -287,6 +287,8 @@ TEST_F(UnreadableLogTest, UnreadableEntriesThatNoCandidateHasAreRetained) {
 
 TEST_F(UnreadableLogTest, RecoveryDoesNotWaitForUnreadableEntriesThatACandidateHas) {
   CreateTablet("events", 3);
+  // The tablet's checkpoint must not share a block with the unreadable entries.
+  AppendReadableRecords();
   FailReadsOfRecords(
       [&] { ASSERT_THAT(client().Write(Operation::kInsert, MakePairs(10, 3000)), IsOk()); });
   world().RunFor(3s);

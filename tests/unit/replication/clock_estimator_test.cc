@@ -113,5 +113,30 @@ TEST(ClockEstimatorTest, SoleMasterTrustsASingleTabletServerOnlyOnceTabletsExist
   EXPECT_EQ(estimator.estimate().value().offset, kFastOffset);
 }
 
+TEST(ClockEstimatorTest, RestartedSoleMasterDoesNotTrustOneOfSeveralMachines) {
+  for (const size_t machine_count : {2, 3}) {
+    ClockEstimator estimator(/*is_master=*/true, GetOldTimestampOffset);
+    const ClockEstimator::Population population{.machine_count = machine_count,
+                                                .has_heard_running_servers = true,
+                                                .is_sole_master = true,
+                                                .has_tablets = true,
+                                                .max_sample_age = 2s};
+    estimator.SetPeerOffsets({kFastOffset});
+    estimator.AddTabletServerSample("fast", kFastOffset, {}, population);
+    EXPECT_FALSE(estimator.estimate());
+    estimator.AddTabletServerSample("right", 0s, {}, population);
+    EXPECT_EQ(estimator.estimate().value().offset, 0s);
+  }
+}
+
+TEST(ClockEstimatorTest, PeersUnderOneKernelShareOneVoteIfTheClusterHasAnother) {
+  const ServerValues<std::optional<Duration>> servers = {{"first", "fast", kFastOffset},
+                                                         {"second", "fast", kFastOffset},
+                                                         {"second", "", kFastOffset},
+                                                         {"silent", "", std::nullopt}};
+  EXPECT_EQ(SelectOffsetPerMachine(servers, /*spans_kernels=*/true).size(), 1);
+  EXPECT_EQ(SelectOffsetPerMachine(servers, /*spans_kernels=*/false).size(), 2);
+}
+
 }  // namespace
 }  // namespace nyala::replication
