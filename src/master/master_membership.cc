@@ -2,6 +2,8 @@
 
 #include "absl/strings/str_format.h"
 #include "base/check.h"
+#include "base/release.h"
+#include "master/witness_lists.h"
 
 namespace nyala::master {
 namespace {
@@ -21,6 +23,7 @@ void RespondWithProgress(rpc::ServerCall& call, const absl::StatusOr<bool>& is_c
 void MasterMembership::RunStep() {
   if (context_.view.running_time() < next_poll_time_) return;
   next_poll_time_ = context_.view.running_time() + context_.options.command_retry_interval;
+  WriteWitnessLists();
   for (const proto::ServerAddress& master : context_.ListMasters()) {
     const ServerId member_id(master.server_id());
     if (member_id == context_.host.GetServerId() || !polled_ids_.insert(member_id).second) continue;
@@ -45,6 +48,17 @@ void MasterMembership::RunStep() {
               "Master %s has returned without its data; copying the catalog to it", address);
         }));
   }
+}
+
+void MasterMembership::WriteWitnessLists() {
+  if (context_.catalog.feature_level() < kRelease05FeatureLevel ||
+      witness_write_index_ > context_.applied_index) {
+    return;
+  }
+  proto::CatalogCommand command;
+  *command.mutable_update_witness_lists() = ListChangedWitnessLists(context_);
+  if (command.update_witness_lists().lists().empty()) return;
+  witness_write_index_ = context_.ProposeCommand(std::move(command));
 }
 
 // An identity with a past may be a rolled-back disk whose witnesses have been replaced. As a
@@ -118,6 +132,8 @@ absl::StatusOr<bool> MasterMembership::RemoveMaster(const std::string& address) 
           absl::StrFormat("%s is the only master; add another one first", address));
     }
     if (!HaveServersHeardOf(configuration.index)) return false;
+    if (context_.view.HasUnknownServer()) return false;
+    NYALA_RETURN_IF_ERROR(CheckWitnessQuorums(context_, ServerId(master.server_id())));
     NYALA_RETURN_IF_ERROR(ReplaceMember(ServerId(master.server_id()), {}, {}));
     return false;
   }

@@ -10,12 +10,14 @@ class MasterMembership {
  public:
   explicit MasterMembership(MasterContext& context) : context_(context) {}
 
-  // Replaces a member at whose address a master with a new ID has joined the cluster.
+  // Replaces a member at whose address a master with a new ID has joined the cluster, and records
+  // changed witnesses.
   void RunStep();
 
   void HandleChangeMasters(const proto::ChangeMastersRequest& request, rpc::ServerCallPtr call);
 
  private:
+  void WriteWitnessLists();
   void RenewIdentity(ServerId server_id, const std::string& address);
   // Each returns whether the change is complete.
   absl::StatusOr<bool> AddMaster(const std::string& address,
@@ -28,6 +30,7 @@ class MasterMembership {
 
   MasterContext& context_;
   Duration next_poll_time_{};
+  LogIndex witness_write_index_ = 0;
   LogIndex observed_index_ = 0;  // Of the configuration that was first seen at `observed_time_`.
   Duration observed_time_{};
   absl::btree_set<ServerId> polled_ids_;

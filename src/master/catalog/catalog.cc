@@ -176,6 +176,9 @@ absl::Status Catalog::ApplyCommand(const proto::CatalogCommand& command, Timesta
       break;
     case proto::CatalogCommand::kUpdateConfigurations:
       return UpdateConfigurations(command.update_configurations());
+    case proto::CatalogCommand::kUpdateWitnessLists:
+      UpdateWitnessLists(command.update_witness_lists());
+      break;
     case proto::CatalogCommand::kPutServer: {
       const ServerId server_id(command.put_server().server_id());
       proto::ServerRecord& record = servers_[server_id];
@@ -489,6 +492,14 @@ void Catalog::RepeatTabletChanges(Table& table) {
   Operation& operation = table.suspended_operation ? *table.suspended_operation : *table.operation;
   operation.set_has_new_schema(!operation.is_drop());
   operation.set_attempt_number(operation.attempt_number() + 1);
+}
+
+void Catalog::UpdateWitnessLists(const proto::WitnessLists& changes) {
+  for (const proto::WitnessLists::List& list : changes.lists()) {
+    const ServerId server_id(list.server_id());
+    witness_lists_[server_id] = ServerIds(list.witness_ids().begin(), list.witness_ids().end());
+    if (list.witness_ids().empty()) witness_lists_.erase(server_id);
+  }
 }
 
 void Catalog::AddTablet(TabletId tablet_id, Tablet tablet) {

@@ -116,6 +116,7 @@ class Catalog {
   // Of the lost servers whose last replica was replaced, and whose record is gone.
   const absl::btree_set<std::string>& removed_addresses() const { return removed_addresses_; }
   const std::vector<uint64_t>& retired_master_ids() const { return retired_master_ids_; }
+  const std::map<ServerId, ServerIds>& witness_lists() const { return witness_lists_; }
   // See CatalogSnapshot for these four.
   FeatureLevel feature_level() const { return feature_level_; }
   const std::vector<uint64_t>& unknown_tablet_id_bounds() const {
@@ -170,6 +171,7 @@ class Catalog {
   absl::Status UpdateConfigurations(std::string_view bytes);
   void DeclareLosses(const proto::Losses& losses);
   void RepeatTabletChanges(const proto::Losses& losses);
+  void UpdateWitnessLists(const proto::WitnessLists& changes);
   void AddTablet(TabletId tablet_id, Tablet tablet);
   void RemoveTablet(TabletId tablet_id);
   void RecordRequest(proto::RequestRecord record);
@@ -189,6 +191,7 @@ class Catalog {
   std::map<TabletId, proto::RecoveryRecord> recovery_records_;
   std::vector<uint64_t> unknown_tablet_id_bounds_;
   std::vector<uint64_t> retired_master_ids_;
+  std::map<ServerId, ServerIds> witness_lists_;
   Timestamp recovery_timestamp_ = 0;
   uint32_t first_unused_schema_number_ = 0;
   std::deque<uint64_t> finished_request_ids_;  // Oldest first.

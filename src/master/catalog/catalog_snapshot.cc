@@ -77,6 +77,11 @@ absl::AnyInvocable<std::string()> Catalog::CreateSnapshotEncoder() const {
     output.set_last_dropped_tablet_id(table.last_dropped_tablet_id.value());
   }
   dropped_names_.EncodeNames(snapshot);
+  for (const auto& [server_id, witness_ids] : witness_lists_) {
+    proto::WitnessLists::List& list = *snapshot.mutable_witness_lists()->add_lists();
+    list.set_server_id(server_id.value());
+    for (const ServerId witness_id : witness_ids) list.add_witness_ids(witness_id.value());
+  }
 
   for (const ServerId server_id : lost_server_ids_) {
     snapshot.mutable_losses()->add_server_ids(server_id.value());
@@ -137,6 +142,7 @@ absl::Status Catalog::RestoreSnapshot(std::string_view bytes) {
     restored.servers_[ServerId(record.server_id())] = record;
   }
   for (const proto::RequestRecord& record : snapshot.requests()) restored.RecordRequest(record);
+  restored.UpdateWitnessLists(snapshot.witness_lists());
   restored.dropped_names_ = DroppedNameList(snapshot);
   for (proto::CatalogSnapshot::Table& input : *snapshot.mutable_tables()) {
     const TableId table_id(input.has_operation() ? input.operation().target().table_id()

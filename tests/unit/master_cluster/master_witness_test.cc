@@ -1,4 +1,5 @@
 // Masters as witnesses.
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
@@ -28,6 +29,30 @@ void ReplaceMaster(TestCluster& cluster, TestServer& old_master) {
   ASSERT_TRUE(ChangeMasters(cluster, request));
   request.set_remove_address(old_master.GetAddress());
   ASSERT_TRUE(ChangeMasters(cluster, request));
+}
+
+// Adds a master, and removes and stops `old_master`, which is possible only once `silent_server`
+// has started.
+void ExpectRefusalUntilStart(TestCluster& cluster, TestServer& old_master,
+                             TestServer& silent_server) {
+  proto::ChangeMastersRequest request;
+  request.set_add_address(cluster.AddMaster().GetAddress());
+  cluster.world.RunFor(2s);
+  ASSERT_TRUE(ChangeMasters(cluster, request));
+  request.set_remove_address(old_master.GetAddress());
+  absl::Status status;
+  ASSERT_TRUE(cluster.PollUntil([&] {
+    status = cluster.CallLeader<proto::ChangeMastersResponse>(proto::METHOD_CHANGE_MASTERS, request)
+                 .status();
+    return !status.ok();
+  }));
+  EXPECT_THAT(status.ToString(), testing::HasSubstr(silent_server.GetAddress() + " is not live"));
+
+  silent_server.node.Start();
+  ASSERT_TRUE(cluster.world.RunUntil([&] { return silent_server.GetHost().IsActive(); }, 30s));
+  cluster.world.RunFor(3s);
+  ASSERT_TRUE(ChangeMasters(cluster, request));
+  old_master.node.Crash(CrashKind::kKill);
 }
 
 void ExpectNewTableToSurviveWithoutMasters(TestCluster& cluster) {
@@ -102,23 +127,55 @@ TEST(MasterWitnessTest, KnownIssueTabletServerKeepsARemovedDeadMasterAsItsThirdW
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(silent_count, 0), "silent_count");
 }
 
-// An expected failure: see journal/bugs/down-server-keeps-removed-witnesses.md.
-TEST(MasterWitnessTest, KnownIssueMasterThatWasDownWaitsForTwoRemovedOnes) {
+TEST(MasterWitnessTest, RemovalThatWouldTakeTheWitnessQuorumOfASilentMasterIsRefused) {
   TestCluster cluster(4);
   cluster.InitializeCluster();
   cluster.world.RunFor(4s);
   TestServer& restarted_master = cluster.masters[2];
   restarted_master.node.Crash(CrashKind::kKill);
+  ASSERT_NO_FATAL_FAILURE(ReplaceMaster(cluster, cluster.masters[0]));
+  cluster.masters[0].node.Crash(CrashKind::kKill);
+  ExpectRefusalUntilStart(cluster, cluster.masters[1], restarted_master);
+}
+
+TEST(MasterWitnessTest, RemovalThatWouldTakeTheWitnessQuorumOfASilentTabletServerIsRefused) {
+  TestCluster cluster(3);
+  cluster.InitializeCluster();
+  const proto::TableInfo table = cluster.CreateTable(MakeCreateRequest("a", 6)).value();
+  cluster.world.RunFor(4s);
+  cluster.tservers[2].node.Crash(CrashKind::kKill);
   for (const int index : {0, 1}) {
     ASSERT_NO_FATAL_FAILURE(ReplaceMaster(cluster, cluster.masters[index]));
     cluster.masters[index].node.Crash(CrashKind::kKill);
   }
-  restarted_master.node.Start();
-  const auto is_active = [&] { return restarted_master.GetHost().IsActive(); };
-  const bool has_started = cluster.world.RunUntil(is_active, 30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_started), "has_started");
-  cluster.masters[0].node.Start();
-  EXPECT_TRUE(cluster.world.RunUntil(is_active, 10s));
+  // No running master has had a heartbeat of the silent server.
+  cluster.masters[2].node.Crash(CrashKind::kKill);
+  cluster.masters[2].node.Start();
+  cluster.world.RunFor(5s);
+  ExpectRefusalUntilStart(cluster, cluster.masters[2], cluster.tservers[2]);
+
+  cluster.tservers[0].node.Crash(CrashKind::kKill);
+  cluster.world.RunFor(10s);
+  for (const proto::TabletLocation& location : cluster.ListLocations(table)) {
+    EXPECT_NE(cluster.FindLeader(TabletId(location.tablet_id())), nullptr) << location.tablet_id();
+  }
+}
+
+TEST(MasterWitnessTest, ServerThatIsDeclaredLostPreventsNoRemoval) {
+  TestCluster cluster(3);
+  cluster.InitializeCluster();
+  ASSERT_TRUE(cluster.CreateTable(MakeCreateRequest("a", 2)).ok());
+  cluster.world.RunFor(4s);
+  cluster.tservers[2].node.Crash(CrashKind::kKill);
+  cluster.world.RunFor(4s);
+  proto::RecoverTabletsRequest request;
+  request.add_lost_addresses(cluster.tservers[2].GetAddress());
+  ASSERT_TRUE(
+      cluster.CallLeader<proto::RecoverTabletsResponse>(proto::METHOD_RECOVER_TABLETS, request)
+          .ok());
+  for (const int index : {0, 1, 2}) {
+    ASSERT_NO_FATAL_FAILURE(ReplaceMaster(cluster, cluster.masters[index]));
+  }
 }
 
 TEST(MasterWitnessTest, StartWaitsForTheRemainingMastersButNotForRemovedOnes) {
