@@ -29,7 +29,11 @@ key, and the second is rejected as existing. A key with a fraction stays text.
 
 Bare labels keep the test of the layout, because a filtered sheet does not add up. The sums need one sequential pass, which is
 made only for a file with a candidate that the layout does not confirm. This is more code than before, not less.
-**Limit:** a subtotal with other words in a text column is now stored if none of its numbers adds up.
+
+**Review.** A model that wrote none of this code removed a regression: a subtotal that did not add up, as in a filtered sheet, was stored
+without an error. `Dim Sum,12,` and such a `Food Sum,12,` differ only in the label, so no rule about layout or arithmetic can store one
+and reject the other. The layout test therefore applies to all labels again, and `Dim Sum` is exempt by name. The arithmetic and the name
+of the group above only add rejections. **Cost:** `Colgate Total,4,` needs `--total-rows keep`, as in 0.4.0.
 
 ## Cells with line breaks
 
@@ -40,6 +44,10 @@ A cell whose last line had as many commas as a row made the import ask for `--qu
 | Remove the check, and print a notice | Ditto marks would merge rows again, with exit status 0 |
 | Accept a file in which another cell quotes a comma | A hand-edited file has both, as in `test_quoted_delimiter_does_not_hide_merged_rows` |
 | The lines must also have the format of a column that always has digits (chosen) | `Colours: red` is no `SKU-17`. Only without such a column do correctly quoted rows decide, by majority. |
+
+**Review.** Each of those two tests lost rows that 0.4.0 had refused: a real row can have another format (`SKU-4B`, or `N/A` for a number),
+and an edited file has correctly quoted rows. A line is now exempt only if both hold, and it also has a space after each delimiter
+in a file without padding. **Cost:** a valid file with less evidence needs `--quoting double`, as in 0.4.0.
 
 Two stray quotes can give the same bytes as a valid cell, so no reader can tell them apart
 (`test_stray_quotes_that_form_an_ordinary_cell`). The same holds for a first data row that names the key below a header that

@@ -270,18 +270,10 @@ def test_cell_of_several_lines_is_one_value(tmp_path, header, cell):
     assert read_file(tmp_path / "a.csv", f'{header}\n1,"{cell}"\n') == ([{"id": 1, "v": cell}], [])
 
 
-@pytest.mark.parametrize(
-    ("keys", "other_cell"),
-    [
-        (["SKU-1", "SKU-2", "SKU-3"], "Pine, two doors"),
-        (["SKU-1", "SKU-2", "SKU-3"], "Pine"),
-        ([1, 2, 3], "Pine"),
-        (["Ann", "Bob", "Cy"], "Pine, two doors"),
-    ],
-)
+@pytest.mark.parametrize("keys", [["SKU-1", "SKU-2", "SKU-3"], [1, 2, 3]])
 @pytest.mark.parametrize("cell", ["Pine.\nColours: red, green, blue", "Acme\n12 Main St, Oslo, NO"])
-def test_cell_whose_last_line_has_as_many_commas_as_a_row(tmp_path, keys, other_cell, cell):
-    frame = pd.DataFrame({"id": keys, "title": "Shelf", "v": [other_cell, cell, other_cell]})
+def test_cell_whose_last_line_has_as_many_commas_as_a_row(tmp_path, keys, cell):
+    frame = pd.DataFrame({"id": keys, "title": "Shelf", "v": ["Pine, oiled", cell, "Oak, oiled"]})
     text = frame.to_csv(index=False)
     assert read_file(tmp_path / "a.csv", text) == (frame.to_dict("records"), [])
 
@@ -292,11 +284,22 @@ def test_cell_whose_last_line_has_as_many_commas_as_a_row(tmp_path, keys, other_
         'SKU-1,a,"Lee, Jo"\nSKU-2,b,"Wu, Al"\nSKU-3,c,"fragile\nSKU-4,d,12"\n',
         'Ann,1,"Lee, Jo"\nBob,2,"Wu, Al"\nCy,3,"fragile\nDi,-4.5,12"\n',
         'Ann,a,"Lee, Jo"\nCy,c,"fragile\nO\'Neil,d,12"\n',
+        'Ann,a,"Lee, Jo"\nBob,b,"Wu, Al"\nCy,c,"fragile\nDi,d,12"\n',
+        'Ann,a,"Lee, Jo"\nBob,b,"Wu, Al"\nCy,c,"fragile\nDi, d, 12"\n',
+        'Ann,1,"Lee, Jo"\nBob,2,"Wu, Al"\nCy,3,"fragile\nDi,N/A,12"\n',
+        'SKU-1,a,box\nSKU-3,c,"fragile\nSKU-4B,d,12"\n',
+        'SKU-1,a,box\nSKU-3,c,"fragile\nSKU-4B, d, 12"\n',
     ],
 )
 def test_refusal_of_merged_rows_quotes_their_first_line(tmp_path, text):
     with pytest.raises(nyala.InvalidArgument, match=r"fragile.*--quoting none"):
         read_file(tmp_path / "a.csv", f"id,v,note\n{text}")
+
+
+def test_padded_row_between_stray_quotes_is_no_prose(tmp_path):
+    text = 'id, v\nA1, "Lee, Jo"\nA2, "Wu, Al"\nA3, "fragile\nB-4, 12"\n'
+    with pytest.raises(nyala.InvalidArgument, match=r"fragile.*--quoting none"):
+        read_file(tmp_path / "a.csv", text)
 
 
 def test_import_reports_skipped_titles_and_cells_with_line_breaks(run_nyala, table_name, tmp_path):

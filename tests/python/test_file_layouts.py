@@ -158,7 +158,12 @@ def test_total_label_in_a_text_column(tmp_path, text, expected_positions):
         (["Noodles;8.5;1", "Dim Sum;12;", "Rice;3;"], []),
         (["Noodles;8.5;1", "Dim Sum;12;1"], []),
         (["Soup;5;0", "Rice;4;0", "Tea;8;0", "Dim Sum;12;0"], []),
-        (["Colgate;3;1", "Colgate Total;4;", "Batting Average;9;"], []),
+        (["Colgate;3;1", "Colgate Total;4;", "Batting Average;9;"], [3, 4]),
+        (["Soap;3;1", "Colgate Total;4;2", "Batting Average;9;5", "Tea;1;1"], []),
+        (["Noodles;8.5;1", "Food Sum;12;", "Rice;3;"], [3]),
+        (["Jan;3;1", "Feb;4;1", "Oslo Total;9;", "Apr;5;"], [4]),
+        (["Jan;3;1", "Feb;4;1", "Oslo Total;9;5"], [4]),
+        (["Oslo;3;1", "Oslo;4;1", "Oslo Total;9;5", "Lyon;5;1"], [4]),
         (
             ["Jan;3;1", "Feb;4;1", "Q1 Total;7;", "Apr;5;", "Q2 Total;5;", "H1 Total;12;"],
             [4, 6, 7],
@@ -168,7 +173,7 @@ def test_total_label_in_a_text_column(tmp_path, text, expected_positions):
         (["Jan;3;1", "Feb;4;1", "Q1 Sum;7;", "Q1 Average;3.5;"], [4, 5]),
     ],
 )
-def test_label_with_other_words_is_a_total_only_if_it_adds_up(
+def test_label_with_other_words_is_a_total_by_layout_or_arithmetic(
     tmp_path, monkeypatch, chunk_bytes, lines, expected_positions
 ):
     monkeypatch.setattr("nyala.files.source.CHUNK_BYTES", chunk_bytes)

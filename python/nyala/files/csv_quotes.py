@@ -77,12 +77,12 @@ def list_multiline_rows(data: bytes, table: pa.Table) -> list[int]:
     return list_true_indexes(functools.reduce(pc.or_kleene, masks))
 
 
-def find_merged_rows(data: bytes, delimiter: str, table: pa.Table) -> str | None:
+def find_merged_rows(data: bytes, delimiter: str, is_padded: bool, table: pa.Table) -> str | None:
     """Returns the start of a row of `table`, parsed from `data`, whose lines may each be a row.
 
-    Its first and last line, or most of its lines, must have the table's number of cells. If a
-    column has a digit in every value, those lines must also have its format there. Without such a
-    column, `data` is valid if more of its rows need their quotes than may be merged.
+    Its first and last line, or most of its lines, must have the table's number of cells, and start
+    with a digit if every row does. Prose lines are exempt if more rows need their quotes than may
+    be merged.
     """
     if table.num_columns == 1 or data.count(delimiter.encode()) <= (table.num_columns - 1) * (
         table.num_rows - min(column.null_count for column in table.columns)
@@ -90,29 +90,46 @@ def find_merged_rows(data: bytes, delimiter: str, table: pa.Table) -> str | None
         return None
     separator = _escape_delimiter(delimiter)
     quoted_cell = re.compile(rb"(?<![^%b])%b" % (separator, QUOTED_CELL))
+    has_numbered_rows = pc.all(pc.match_substring_regex(table.column(0), r"^\d")).as_py()
     column_index, formats = _find_formatted_column(table)
 
     def is_complete_row(line: bytes) -> bool:
-        readings = (each.decode().split(delimiter) for each in (line, quoted_cell.sub(b"", line)))
-        return any(
-            len(cells) == table.num_columns
-            and (not formats or _get_format(cells[column_index]) in formats)
-            for cells in readings
+        if has_numbered_rows and not re.match(rb'[-+" ]*(?:\d|%b)' % separator, line):
+            return False
+        return table.num_columns - 1 in (
+            line.count(delimiter.encode()),
+            quoted_cell.sub(b"", line).count(delimiter.encode()),
         )
+
+    def is_prose(line: bytes) -> bool:
+        """Unlike a row, it has a space after each delimiter, and none of the `formats`."""
+        cells = line.decode().split(delimiter)
+        return (
+            bool(formats)
+            and not is_padded
+            and len(cells) == table.num_columns
+            and all(cell.startswith(" ") for cell in cells[1:])
+            and _get_format(cells[column_index]) not in formats
+        )
+
+    def may_be_merged(are_rows: list[bool]) -> bool:
+        return (are_rows[0] and are_rows[-1]) or 2 * sum(are_rows) > len(are_rows)
 
     merged_rows = []
     quoted_row_count = 0
     cell = rb"(?:%b *|[^%b\r\n]*)" % (QUOTED_CELL, separator)
     for row in re.findall(rb"%b(?:%b%b)*+" % (cell, separator, cell), data):
         lines = [line for line in row.splitlines() if line.strip(delimiter.encode() + b" \t")]
-        are_complete = list(map(is_complete_row, lines)) if len(lines) > 1 else [False]
-        if (are_complete[0] and are_complete[-1]) or 2 * sum(are_complete) > len(lines):
-            merged_rows.append(lines[0])
+        if len(lines) > 1 and may_be_merged(list(map(is_complete_row, lines))):
+            merged_rows.append(lines)
         elif b'"' in row and (len(lines) > 1 or row.count(delimiter.encode()) >= table.num_columns):
             quoted_row_count += 1
-    if not merged_rows or (not formats and quoted_row_count > len(merged_rows)):
-        return None
-    return str(merged_rows[0][:MAX_EXCERPT_BYTES].decode(errors="ignore"))
+    for lines in merged_rows:
+        if quoted_row_count <= len(merged_rows) or may_be_merged(
+            [is_complete_row(line) and not is_prose(line) for line in lines]
+        ):
+            return str(lines[0][:MAX_EXCERPT_BYTES].decode(errors="ignore"))
+    return None
 
 
 def _find_formatted_column(table: pa.Table) -> tuple[int, set[str]]:

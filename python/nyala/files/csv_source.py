@@ -277,7 +277,7 @@ class CsvSource(Source):
         if (
             multiline_indexes
             and not (header.quotes_every_name() and quotes_all_text(data, header.delimiter))
-            and (excerpt := find_merged_rows(data, header.delimiter, table))
+            and (excerpt := find_merged_rows(data, header.delimiter, header.is_padded, table))
         ):
             raise AmbiguousText(
                 f"{self.path} has quotes around several lines that may each be a row, at "

@@ -1,7 +1,7 @@
 """Finds the total and subtotal rows that a spreadsheet adds to its data.
 
 A candidate is a row with a label that ends in a word such as "Total", followed only by numbers.
-Data has such rows too ("Dim Sum"), so the layout or the arithmetic must confirm a candidate.
+A word list has such rows too, so the layout or the arithmetic must confirm a candidate.
 """
 
 import math
@@ -24,6 +24,8 @@ TOTAL_WORDS = (
 # Also "Total:" and "Total (3 rows)".
 GENERIC_LABEL = rf"(?:(?:grand|sub|sous|overall|total|sum) )?(?:{TOTAL_WORDS})(?: ?\(.*\))? ?:?"
 CANDIDATE_LABEL = f"(?:.* )?{GENERIC_LABEL}"
+# Its last word is a homograph of a total word. Only the label tells such a row from a subtotal.
+DATA_LABEL = re.compile(r"\bdim sum(?: ?\(.*\))?$", re.IGNORECASE)
 # With any currency, sign and separators. A date matches too.
 NUMERIC_CELL = re.compile(r"(?:[A-Z]{3}|kr)?\W*\d[\W\d]*(?:E[+-]\d+|[A-Z]{3}|kr)?")
 # A spreadsheet saves rounded numbers, but adds the exact ones.
@@ -43,7 +45,7 @@ def find_candidates(batch: pa.RecordBatch) -> dict[int, str]:
     labels_by_index = {}
     for index in list_true_indexes(match_texts(_select_first_cells(batch), CANDIDATE_LABEL)):
         label, *values = filter(None, _get_cells(batch, index))
-        if values and all(map(NUMERIC_CELL.fullmatch, values)):
+        if values and all(map(NUMERIC_CELL.fullmatch, values)) and not DATA_LABEL.search(label):
             labels_by_index[index] = label
     return labels_by_index
 
@@ -54,19 +56,21 @@ def confirm_by_layout(
     read_previous_batch: Callable[[], pa.RecordBatch | None],
     ends_file: bool,
 ) -> set[int]:
-    """Returns the indexes of the candidates that have a label in place of a number, a generic label
-    with a blank cell or at the end of the file, or a blank cell above the group that they name."""
+    """Returns the indexes of the candidates that have a blank cell, end the file, have a label in
+    place of a number, or name the group of the row above. A filtered sheet does not add up."""
     nonblank_indexes = pc.indices_nonzero(pc.invert(is_blank(_select_first_cells(batch))))
 
     def is_total(index: int, label: str) -> bool:
         cells = _get_cells(batch, index)
         label_index = cells.index(label)
         cells_above = _get_cells(batch if index else read_previous_batch(), index - 1)
-        if any(map(NUMERIC_CELL.fullmatch, cells_above[: label_index + 1])):
-            return True
-        if re.fullmatch(GENERIC_LABEL, label, re.IGNORECASE):
-            return "" in cells or (ends_file and index == nonblank_indexes[-1].as_py())
-        return "" in cells and label.rpartition(" ")[0] in _get_cells(batch, index + 1)
+        group_name = label.rpartition(" ")[0]
+        return (
+            "" in cells
+            or (ends_file and index == nonblank_indexes[-1].as_py())
+            or any(map(NUMERIC_CELL.fullmatch, cells_above[: label_index + 1]))
+            or group_name in filter(None, cells_above)
+        )
 
     return {index for index, label in candidates.items() if is_total(index, label)}
 
