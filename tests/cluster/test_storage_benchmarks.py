@@ -29,7 +29,7 @@ def test_script_prints_its_result_and_removes_its_data(command, tmp_path):
     name, *arguments = command.split()
     arguments += ["--memory-limit-mib=64", "--memory-cap-mib=0", f"--directory={tmp_path}"]
     output = subprocess.check_output(
-        [sys.executable, SCRIPT_DIRECTORY / name, *arguments], text=True
+        [sys.executable, SCRIPT_DIRECTORY / name, *arguments], stderr=subprocess.STDOUT, text=True
     )
     assert output.splitlines()[-1].startswith("result: ")
     assert not list(tmp_path.iterdir())

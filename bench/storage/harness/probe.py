@@ -4,6 +4,7 @@ import itertools
 import math
 import multiprocessing
 import time
+import weakref
 from concurrent.futures import Future, ThreadPoolExecutor
 from multiprocessing.connection import Connection
 
@@ -33,7 +34,10 @@ class Probe:
         self._connection, child_connection = context.Pipe()
         with child_connection:
             arguments = (cluster.masters, row_count, child_connection)
-            context.Process(target=_send_requests, args=arguments, daemon=True).start()
+            process = context.Process(target=_send_requests, args=arguments, daemon=True)
+            process.start()
+        # This runs before the connection closes, which the process would report as an error.
+        weakref.finalize(self, process.kill)
         self.summarize_latencies(0, 0)  # Waits until the process is sending.
 
     def summarize_latencies(self, start_time: float, end_time: float) -> dict[str, float]:
