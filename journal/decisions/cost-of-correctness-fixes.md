@@ -86,7 +86,7 @@ a shortage of CPU than 0.3.0.
 ## At the release
 
 The same again, with `a47d63b` and `abf8e37`. All 24 runs passed, and `silent-loss` carried 407,000 to 409,000 rows/s in each.
-[performance.md](../../docs/performance.md#release-040-beside-030) has the medians.
+[earlier-measurements.md](earlier-measurements.md#release-040-beside-030) has the medians.
 
 | Runs 1; 2; 3 | 0.3.0 | 0.4.0 |
 |---|---|---|
