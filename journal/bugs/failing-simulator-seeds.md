@@ -1,16 +1,26 @@
-# Simulator seeds that still fail
+# Seven failing seeds of the simulator
 
-**Finder.** The simulator, in 20,000 seeds from 7700000 and 20,000 from 7800000. Seed 7718382 broke a safety check, and
-[its cause is fixed](restored-replica-forgets-its-term.md). These seven end with a failed check of progress, a timestamp or a refusal, so their
-final checks of the data do not run. Their logs were read, but no cause was confirmed and no fix was tried.
+**Finder.** The simulator of release 0.4.0, in 20,000 seeds from 7700000 and 20,000 from 7800000. Seed 7718382 broke a safety check, and
+has [its own entry](restored-replica-forgets-its-term.md). Any change of the servers gives a seed another run, so no test names a seed.
 
-| Seed | Symptom | What the log suggests |
-|---|---|---|
-| 7703886 | A server exits with `RESOURCE_EXHAUSTED` | It quarantines a damaged log while its disk is full, and cannot create the new log. [Fixed](quarantine-on-full-disk-exits.md). |
-| 7707901 | A server does not rejoin within 180 s | Two of its witnesses stay down during that wait. |
-| 7718721 | A valid write is refused with "there is no column" | The column was dropped and added again 0.6 s earlier, and a master had just lost power. The client used an older schema. |
-| 7719782 | A change of members is pending after 180 s | The tablet has a leader and two of three voters, but its learner is not promoted. 17 throttled copies were installed while writes continued, so they may not gain on the log. |
-| 7800903 | An entry is 58 h in the future | The sole master and one of three tablet servers start with that clock error, while the other two have faults. |
-| 7801164, 7811723 | A tablet has no leader after 180 s | The damage scenario quarantines two servers during a change of members, and waits for health before it runs a recovery. |
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 7703886 | A server exits with `RESOURCE_EXHAUSTED` | After a quarantine, it created the new log on a full disk. | It waits for space. |
+| 7718721 | A valid write is refused | The client took a schema from between a column's drop and its return. | Only a confirmed schema refuses a write. |
+| 7800903 | An entry is 58 h in the future | [A sole master trusted one clock.](wrong-clocks.md) | See there. |
+| 7719782 | 17 copies of one tablet, and no promotion | Other tablets' records ended the copy's pin of the shared log. | Below |
+| 7707901 | A server does not rejoin | The scenario kept one machine off while a lost one was still a witness. That start [waits](../../docs/witnesses.md#when-witnesses-are-missing). Naming the lost machine in `--lost-witnesses` was tried, and fails: the other three of four must still confirm. | The scenario expects such a server only after the machine is back. `RegressionTest.StartWithALostAndAStoppedWitnessOfFourWaitsForTheStoppedOne` |
+| 7801164, 7811723 | A tablet has no leader | Two quarantines destroyed a majority during a move, which the scenario ignored, so it ran no recovery. | It tests the quorum of both halves of the latest configuration. |
 
-**Test.** `tests/known_bugs/test_simulator_seeds.py` has an expected failure for each.
+## The pin of a copy
+
+The first guess was that the throttled copies did not gain on the tablet's writes. But those were 100 kB of 1.5 MB of log, and the
+throttle cannot slow the rest. The pin ended every 6 s, and a copy took 18 s.
+
+| Option | Result |
+|---|---|
+| Write the pinned entries again at the log's end | Not built. Their payloads must be read back, and a repeated record of an applied entry truncates the later ones in a replay. |
+| An unlimited pin | A slow copy fills the disk. |
+| Limit the tablet's own bytes as before, and the whole pin to half of the spare space | Chosen |
+
+The cost is a longer log, and so a longer start, while such a copy runs. `CopyTest.WritesToAnotherTabletDoNotMakeACopyRepeat` covers it.

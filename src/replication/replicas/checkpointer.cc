@@ -16,6 +16,23 @@ wal::LogOffset GetFirstEntryOffset(const raft::Log& log, wal::LogOffset end_offs
   return log.size() == 0 ? end_offset : log.GetEntry(log.base_index() + 1).stored_offset;
 }
 
+// Without the entries after it, a copy would be followed by another one, and so on forever. The
+// leader can slow only the tablet's own writes, so the other tablets' records count only against
+// the disk, of whose spare space the pinned log may take half.
+bool IsPinnedByCopy(const raft::Group& group, wal::LogOffset end_offset, uint64_t max_bytes,
+                    int64_t spare_bytes) {
+  if (!group.HasCopyInProgress()) return false;
+  const raft::Log& log = group.log();
+  const uint64_t pinned_bytes = end_offset - GetFirstEntryOffset(log, end_offset);
+  if (pinned_bytes < max_bytes) return true;
+  if (std::cmp_greater(pinned_bytes, spare_bytes)) return false;
+  uint64_t entry_bytes = 0;
+  for (const raft::Entry& entry : log.GetEntriesFrom(log.base_index() + 1)) {
+    entry_bytes += entry.stored_size;
+  }
+  return entry_bytes < max_bytes;
+}
+
 }  // namespace
 
 void Checkpointer::RequestCheckpoint(TabletId tablet_id, Callback on_done) {
@@ -218,10 +235,8 @@ void Checkpointer::PlanRelease() {
 
   for (const auto& [tablet_id, replica] : replicas_.replicas()) {
     const wal::LogOffset offset = GetFirstEntryOffset(replica->group().log(), end_offset);
-    // Without the entries after it, a copy would be followed by another one, and so on forever.
-    const bool is_pinned =
-        replica->group().HasCopyInProgress() && end_offset - offset < 2 * max_bytes;
-    if (offset < drop_offset && !is_pinned) {
+    if (offset < drop_offset && !IsPinnedByCopy(replica->group(), end_offset, 2 * max_bytes,
+                                                environment_.space->status().spare_bytes)) {
       replica->GetGroupForInput().DropEntriesStoredBefore(drop_offset);
     }
     if (replica->recovery().start_offset < release_target_ && !running_.contains(tablet_id)) {

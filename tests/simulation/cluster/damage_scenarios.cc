@@ -23,17 +23,20 @@ std::map<std::string, size_t> ListFiles(SimulatedServer& server, const char* sub
   return files;
 }
 
-// During a move, one of two replicas may be a learner, or already removed.
+// Whether the other members of some tablet lack a quorum in the latest configuration of both
+// servers. During a move, one of the two may be a learner, or vote in only one half.
 bool HoldMajorityOfATablet(replication::Host& first, replication::Host& second) {
-  const auto has_settled_peer = [](replication::Host& host, TabletId tablet_id, ServerId peer_id) {
+  const auto needs_a_victim = [&](replication::Host& host, TabletId tablet_id) {
     if (host.FindReplica(tablet_id) == nullptr) return false;
     const raft::Configuration latest =
         replication::FromProto(host.SummarizeReplica(tablet_id).configuration()).value();
-    return !latest.HasPendingChange() && latest.FindMember(peer_id) != nullptr;
+    return !latest.HasQuorum([&](size_t member_index) {
+      const ServerId server_id = latest.members[member_index].id.server_id;
+      return server_id != first.GetServerId() && server_id != second.GetServerId();
+    });
   };
   return std::ranges::any_of(first.ListTablets(), [&](TabletId tablet_id) {
-    return has_settled_peer(first, tablet_id, second.GetServerId()) &&
-           has_settled_peer(second, tablet_id, first.GetServerId());
+    return needs_a_victim(first, tablet_id) && needs_a_victim(second, tablet_id);
   });
 }
 

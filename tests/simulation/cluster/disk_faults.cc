@@ -324,10 +324,15 @@ std::string DiskFaults::RestartSiteWithoutOneMachine() {
   if (damaged_server_ != nullptr || !WaitUntilHealthy()) return "";
   SimulatedServer* missing_server = environment_.random().ChooseElement(servers);
   ++missing_server->restart_block_count;
+  // A start tolerates one missing witness, which may still be a lost machine.
+  const bool has_lost_machine = servers.size() < cluster.servers().size();
+  std::vector<SimulatedServer*> expected_servers = servers;
+  std::erase_if(expected_servers, [&](SimulatedServer* server) {
+    return server == missing_server ||
+           (has_lost_machine && server->node.metrics().GetMetric("silent_witnesses").value() != 0);
+  });
   for (SimulatedServer* server : servers) server->node.Crash(CrashKind::kPowerLoss);
-  for (const SimulatedServer* server : servers) {
-    if (server != missing_server) WaitUntilActive(*server);
-  }
+  for (const SimulatedServer* server : expected_servers) WaitUntilActive(*server);
   return "without " + missing_server->node.name() +
          environment_.ScheduleRecovery([missing_server] { --missing_server->restart_block_count; });
 }

@@ -183,6 +183,22 @@ TEST(RegressionTest, StartWithALostAndABannedWitnessOfFourNeedsTheOperator) {
   test.ExpectAssistedStart(server);
 }
 
+TEST(RegressionTest, StartWithALostAndAStoppedWitnessOfFourWaitsForTheStoppedOne) {
+  TestCluster test(/*seed=*/1, MakeScenario());
+  ASSERT_EQ(test.workloads.InitializeCluster(), absl::OkStatus());
+  ASSERT_EQ(test.context.RunFor(10s), absl::OkStatus());
+  SimulatedServer& server = *test.cluster.tservers().at(1);
+  ASSERT_EQ(server.node.metrics().GetMetric("witnesses").value(), 4);
+  test.LoseTabletServer(3);
+  ++test.cluster.tservers().at(0)->restart_block_count;
+  for (SimulatedServer* other : test.cluster.servers()) other->node.Crash(CrashKind::kPowerLoss);
+  ASSERT_EQ(test.context.RunFor(20s), absl::OkStatus());
+  EXPECT_FALSE(server.GetHost()->IsActive());
+  --test.cluster.tservers().at(0)->restart_block_count;
+  ASSERT_EQ(test.context.RunFor(10s), absl::OkStatus());
+  EXPECT_TRUE(server.GetHost()->IsActive()) << server.GetHost()->DescribeInactivity();
+}
+
 TEST(RegressionTest, RunningServerThatLosesThreeWitnessesOfFiveNeedsTheOperator) {
   Scenario scenario = MakeScenario();
   scenario.tserver_count = 6;

@@ -145,6 +145,27 @@ TEST(CopyTest, KnownIssueRepeatedCopiesDoNotGainOnAGrowingState) {
   RunTimingDependentCheck([&] { ExpectRepeatedCopiesToGain(cluster, 60s, /*prefix=*/""); });
 }
 
+TEST(CopyTest, WritesToAnotherTabletDoNotMakeACopyRepeat) {
+  HostOptions options = MakeSlowCopyOptions();
+  options.log_file_bytes = 8 * kKiB;
+  options.max_log_bytes = 128 * kKiB;
+  ListCluster cluster(4, options);
+  cluster.CreateTablets(2);
+  cluster.AppendToAll(50);
+  ASSERT_TRUE(cluster.ReplaceReplica(kTablet, cluster.GetHost(2).GetServerId(), 3).ok());
+  while (cluster.GetHost(2).FindReplica(kTablet) != nullptr) {
+    ASSERT_LT(cluster.world().now(), 30s);
+    std::string command = "<extent only>";
+    while (command.size() < 32 * kKiB) {
+      absl::StrAppend(&command, cluster.world().random().GenerateUint64());
+    }
+    ASSERT_TRUE(cluster.GetLeader(TabletId(2)).Propose(SharedBuffer(command)).ok());
+    cluster.AppendToAll(1);
+    cluster.world().RunFor(100ms);
+  }
+  EXPECT_EQ(cluster.GetCounter("copies_installed_total"), 1);
+}
+
 TEST(CopyTest, LaggingReplicaGetsOnlyTheExtentsThatItLacks) {
   ListCluster cluster(4, {.log_file_bytes = 8 * kKiB, .max_retained_entry_count = 4});
   cluster.CreateTablets(1);
@@ -238,9 +259,13 @@ TEST(CopyTest, StuckCopyPinsTheLogOnlyUpToTwiceItsLimit) {
   cluster.AppendToAll(1);
   StartMoves(cluster, 2, 3);
   cluster.world().RunFor(1s);
-  const auto fill_log = [&](int64_t total_bytes) {
-    while (cluster.GetNode(0).metrics().GetMetric("wal_synced_bytes_total").value() < total_bytes) {
-      GetReplica(cluster, 0).RequestCheckpoint();
+  uint64_t proposed_bytes = 0;
+  const auto fill_log = [&](uint64_t total_bytes) {
+    for (; proposed_bytes < total_bytes; proposed_bytes += kKiB) {
+      std::string command(kKiB, '\0');
+      for (char& byte : command)
+        byte = static_cast<char>(cluster.world().random().GenerateUint64());
+      ASSERT_TRUE(cluster.GetLeader(kTablet).Propose(SharedBuffer("<extent only>" + command)).ok());
       cluster.world().RunFor(10ms);
     }
   };
@@ -251,6 +276,36 @@ TEST(CopyTest, StuckCopyPinsTheLogOnlyUpToTwiceItsLimit) {
   fill_log(kMaxLogBytes * 5 / 2);
   EXPECT_GT(log.base_index(), pinned_index);
   EXPECT_EQ(cluster.FindList(3, kTablet), nullptr);
+}
+
+TEST(CopyTest, StuckCopyPinsOtherRecordsOnlyWhileTheDiskHasSpareSpace) {
+  ListCluster cluster(4, {.log_file_bytes = 4 * kKiB,
+                          .max_log_bytes = 64 * kKiB,
+                          .copy_bytes_per_second = 1,
+                          .copy_chunk_bytes = 1});
+  cluster.CreateTablets(1);
+  cluster.AppendToAll(1);
+  StartMoves(cluster, 2, 3);
+  cluster.world().RunFor(1s);
+  const auto log_checkpoints = [&] {
+    const auto& synced_bytes = cluster.GetNode(0).metrics().GetMetric("wal_synced_bytes_total");
+    const int64_t end_bytes = synced_bytes.value() + int64_t{256} * 1024;
+    while (synced_bytes.value() < end_bytes && cluster.world().now() < 10min) {
+      GetReplica(cluster, 0).RequestCheckpoint();
+      cluster.world().RunFor(10ms);
+    }
+  };
+  const raft::Log& log = GetReplica(cluster, 0).group().log();
+  const LogIndex pinned_index = log.base_index();
+  log_checkpoints();
+  EXPECT_EQ(log.base_index(), pinned_index);
+  for (uint64_t capacity = 1 * kGiB; cluster.GetHost(0).GetSpaceStatus().spare_bytes > 0;) {
+    cluster.GetNode(0).disk().SetCapacity(capacity -= capacity / 16);
+    cluster.world().RunFor(1s);
+  }
+  log_checkpoints();
+  ASSERT_TRUE(GetReplica(cluster, 0).group().HasCopyInProgress());
+  EXPECT_GT(log.base_index(), pinned_index);
 }
 
 TEST(CopyTest, CopyThatExceedsTheFreeSpaceWaitsWithoutFillingTheDisk) {
