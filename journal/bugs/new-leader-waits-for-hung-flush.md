@@ -15,7 +15,11 @@ under 0.4 s, and the server peaked at 182 to 236 MiB with a limit of 256 MiB.
 **Test.** `IsolationTest.NewLeaderAppliesUncompressedCommandsWhileAnotherBacklogWaits`. Its first version took too long: the test's
 flushes fail instead of hanging, so the disk became `full`, which ends the deferral.
 
-**Remaining.** A tablet with an unapplied compressed command still waits for a flush: the large table's read took 20 s. So did 4 of
+**Handover.** A tablet with an unapplied compressed command still waited for a flush: the large table's read took 20 s. So did 4 of
 the 12 small writes, probably those of the tablets that this server led, since its memtables admit no write; the others took 3 to 6 s.
-Applying the backlog takes 1.4 GB. A handover before the no-op is applied would change Raft's rules, and was not tried.
-`IsolationTest.TabletHasAReadyLeaderWhileACompressedBacklogWaitsForFlushes` is an expected failure for the first 500 ms of that wait.
+Applying the backlog takes 1.4 GB. The guess that a handover before the no-op is applied changes Raft's rules was wrong: it needs only
+a successor with the whole log. Such a leader now avoids leadership until it has applied its backlog, and hands over once its no-op is
+committed. Stepping down without a successor could leave the tablet without its only candidate.
+`IsolationTest.TabletHasAReadyLeaderWhileACompressedBacklogWaitsForFlushes` covers it.
+
+**Remaining.** The server keeps its other leaderships, whose writes wait for a flush, and one whose backlog has a change of members.

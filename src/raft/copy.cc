@@ -34,14 +34,14 @@ void Group::Handle(const ReplicaId& sender, const MissingReplicaNotice& notice) 
   Progress* progress = FindProgress(sender);
   if (progress == nullptr || sender == self_) return;
   progress->state = Progress::State::kProbeSent;
-  progress->is_missing_entries = true;
+  progress->copy.OnEntriesMissing();
   progress->copy_boot_id = notice.boot_id;
   progress->copy_round = RequestConfirmation(0);
 }
 
 bool Group::HasCopyInProgress() const {
   return is_leader() && std::ranges::any_of(leader_->progress, [&](const Progress& progress) {
-           return progress.is_copying && environment_.IsReachable(progress.id.server_id);
+           return progress.copy.PinsLog() && environment_.IsReachable(progress.id.server_id);
          });
 }
 
@@ -57,7 +57,7 @@ ServerId Group::FindFailedVoter() const {
 
 void Group::Handle(const ReplicaId& sender, const CopyStartNotice& /*notice*/) {
   if (Progress* progress = FindProgress(sender)) {
-    progress->is_copying = progress->is_missing_entries;
+    progress->copy.OnCopyStarted();
   }
 }
 

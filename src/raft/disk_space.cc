@@ -6,7 +6,7 @@
 namespace nyala::raft {
 
 bool Group::CanAppend(const Progress& progress) const {
-  return !progress.is_missing_entries && environment_.IsReachable(progress.id.server_id);
+  return !progress.copy.IsMissingEntries() && environment_.IsReachable(progress.id.server_id);
 }
 
 ServerId Group::FindBlockingFullDisk() const {

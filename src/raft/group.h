@@ -15,6 +15,7 @@
 #include "absl/container/inlined_vector.h"
 #include "absl/status/status.h"
 #include "raft/configuration.h"
+#include "raft/copy_progress.h"
 #include "raft/environment.h"
 #include "raft/log.h"
 #include "raft/messages.h"
@@ -222,9 +223,8 @@ class Group {
     uint32_t stalled_tick_count = 0;
     State state = State::kStreaming;
     bool is_deferred = false;
-    bool is_missing_entries = false;  // Waits for a copy.
-    bool is_copying = false;          // From the start of a copy until it has caught up.
-    bool has_copy_failed = false;
+    CopyProgress copy;
+    bool has_copy_failed = false;  // In any state of `copy`.
     bool avoids_leadership = false;
   };
 

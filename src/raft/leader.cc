@@ -229,11 +229,12 @@ void Group::Handle(const ReplicaId& sender, const AppendAck& ack) {
   progress->stalled_tick_count = 0;
   progress->avoids_leadership = ack.avoids_leadership;
   // An acknowledgement below the probe's index answers an earlier request, or reports a copy.
-  const bool answers_probe = progress->match_index + 1 >= progress->next_index ||
-                             (progress->is_missing_entries && ack.match_index >= log_.base_index());
+  const bool answers_probe =
+      progress->match_index + 1 >= progress->next_index ||
+      (progress->copy.IsMissingEntries() && ack.match_index >= log_.base_index());
   if (answers_probe) {
     progress->next_index = progress->match_index + 1;
-    progress->is_missing_entries = false;
+    progress->copy.OnLogMatched();
     // A corrupt replica acknowledges entries while its copy fails.
     progress->has_copy_failed &= ack.avoids_leadership;
     progress->copy_round = 0;
@@ -241,7 +242,7 @@ void Group::Handle(const ReplicaId& sender, const AppendAck& ack) {
       progress->state = Progress::State::kStreaming;
     }
   }
-  if (progress->is_copying && IsCaughtUp(sender.server_id)) progress->is_copying = false;
+  if (progress->copy.PinsLog() && IsCaughtUp(sender.server_id)) progress->copy.OnCaughtUp();
   AdvanceCommitIndex();
 }
 
@@ -271,7 +272,7 @@ void Group::Handle(const ReplicaId& sender, const AppendRejection& rejection) {
   if (rejection.previous_index <= log_.base_index() &&
       progress->state == Progress::State::kProbeSent) {
     // The order is repeated with each probe until the copy is installed.
-    progress->is_missing_entries = true;
+    progress->copy.OnEntriesMissing();
     OrderCopy(*progress, BootId());
     return;
   }

@@ -115,9 +115,10 @@ void Group::ApplyNextConfiguration() {
 }
 
 void Group::AdvanceMembership() {
-  if (!HasAppliedOwnEntry() || !unapplied_configurations_.empty()) return;
+  if (commit_index_ < leader_->term_start_index || !unapplied_configurations_.empty()) return;
+  // A leader that cannot apply its log hands over too.
   const bool should_hand_over = avoids_leadership_ || environment_.IsDiskFull(self_.server_id);
-  if (should_hand_over && HandOverLeadership()) return;
+  if ((should_hand_over && HandOverLeadership()) || !HasAppliedOwnEntry()) return;
   const Configuration& configuration = applied_configuration_;
   if (configuration.IsJoint()) {
     environment_.CountEvent("replacements_finished_total");
@@ -183,7 +184,7 @@ bool Group::HandOverLeadership() {
       std::ranges::any_of(leader_->progress, [&](const Progress& progress) {
         const ServerId server_id = progress.id.server_id;
         return progress.id != self_ && GetActiveConfiguration().IsVoter(progress.id) &&
-               !progress.avoids_leadership && !progress.is_missing_entries &&
+               !progress.avoids_leadership && !progress.copy.IsMissingEntries() &&
                environment_.IsReachable(server_id) && !environment_.IsOutOfService(server_id) &&
                !environment_.IsDiskFull(server_id) &&
                !environment_.GetStragglerTracker().IsDegraded(server_id);

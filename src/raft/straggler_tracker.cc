@@ -15,10 +15,9 @@ void StragglerTracker::SetTimeout(Duration timeout) {
 }
 
 void StragglerTracker::RecordTimelyAnswer(ServerId server_id, MonotonicTime now) {
-  const auto found = overdue_servers_.find(server_id);
-  if (found != overdue_servers_.end() && !found->second.is_degraded &&
-      now >= found->second.mark_time + kRecoveryTimeoutCount * timeout_) {
-    overdue_servers_.erase(found);
+  const auto found = mark_times_.find(server_id);
+  if (found != mark_times_.end() && now >= found->second + kRecoveryTimeoutCount * timeout_) {
+    mark_times_.erase(found);
   }
 }
 

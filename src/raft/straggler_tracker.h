@@ -4,7 +4,9 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <optional>
+#include <utility>
 
 #include "absl/container/flat_hash_map.h"
 #include "base/ids.h"
@@ -22,22 +24,18 @@ class StragglerTracker {
   // Applies to the open waits too. It is clamped to fixed bounds.
   void SetTimeout(Duration timeout);
 
-  // Groups do not wait for an overdue server, which may be this one.
+  // `is_degraded` says whether a server's answers are known to be late.
+  void SetDegradationCheck(std::function<bool(ServerId)> is_degraded) {
+    is_degraded_ = std::move(is_degraded);
+  }
+  bool IsDegraded(ServerId server_id) const { return is_degraded_ && is_degraded_(server_id); }
+
+  // Groups do not wait for an overdue server, which may be this one. A degraded server is overdue
+  // whatever it answers.
   bool IsOverdue(ServerId server_id) const {
-    return !overdue_servers_.empty() && overdue_servers_.contains(server_id);
+    return (!mark_times_.empty() && mark_times_.contains(server_id)) || IsDegraded(server_id);
   }
-  void MarkOverdue(ServerId server_id, MonotonicTime now) {
-    overdue_servers_[server_id].mark_time = now;
-  }
-
-  // A degraded server is overdue whatever it answers.
-  void SetDegraded(ServerId server_id, bool is_degraded) {
-    overdue_servers_[server_id].is_degraded = is_degraded;
-  }
-
-  bool IsDegraded(ServerId server_id) const {
-    return IsOverdue(server_id) && overdue_servers_.at(server_id).is_degraded;
-  }
+  void MarkOverdue(ServerId server_id, MonotonicTime now) { mark_times_[server_id] = now; }
 
   // The server has answered within the timeout. That ends IsOverdue() if it has missed none for
   // several timeouts.
@@ -60,15 +58,11 @@ class StragglerTracker {
     bool has_ended = false;
   };
 
-  struct OverdueServer {
-    MonotonicTime mark_time;
-    bool is_degraded = false;
-  };
-
+  std::function<bool(ServerId)> is_degraded_;
   std::deque<Wait> waits_;  // The first one has not ended.
   uint64_t first_wait_id_ = 1;
   Duration timeout_ = kMinTimeout;
-  absl::flat_hash_map<ServerId, OverdueServer> overdue_servers_;
+  absl::flat_hash_map<ServerId, MonotonicTime> mark_times_;
 };
 
 }  // namespace nyala::raft

@@ -42,6 +42,10 @@ class AssembledHost final : public Host {
   AssembledHost(std::unique_ptr<HostEnvironment> environment, DataDirectory data)
       : owned_environment_(std::move(environment)), data_(std::move(data)) {
     log_.SetCallbacks(MakeLogCallbacks());
+    replicas_.stragglers().SetDegradationCheck([this](ServerId server_id) {
+      return server_id != server_state_.server_id() &&
+             AreAcknowledgementsLate(health_.verdicts(), server_id);
+    });
   }
 
   absl::Status Start(HostDelegate& delegate) override {

@@ -96,7 +96,19 @@ void ScheduleTakeover(ReplicaSet& replicas, const VerdictMap& verdicts, ServerId
       });
 }
 
+bool DelaysMessages(const proto::Degradation& degradation) {
+  return degradation.reason() == proto::Degradation::SLOW_RESPONSES ||
+         degradation.reason() == proto::Degradation::UNREACHABLE_FOR_PEERS;
+}
+
 }  // namespace
+
+bool AreAcknowledgementsLate(const VerdictMap& verdicts, ServerId server_id) {
+  const auto verdict = verdicts.find(server_id);
+  if (verdict == verdicts.end()) return false;
+  const proto::Degradation& degradation = verdict->second.degradation;
+  return DelaysMessages(degradation) || degradation.reason() == proto::Degradation::SLOW_DISK;
+}
 
 void StartLeadershipHandover(HostEnvironment& environment, ReplicaSet& replicas, Task on_done) {
   std::vector<TabletId> led_tablet_ids;
@@ -117,17 +129,11 @@ void ApplyHealthVerdict(ReplicaSet& replicas, const VerdictMap& verdicts, Server
   if (server_id == dependencies.server_state.server_id()) {
     return replicas.SetDegraded(verdict != verdicts.end());
   }
-  using proto::Degradation;
-  const Degradation::Reason reason =
-      verdict != verdicts.end() ? verdict->second.degradation.reason() : Degradation::NONE;
-  const bool are_messages_late =
-      reason == Degradation::SLOW_RESPONSES || reason == Degradation::UNREACHABLE_FOR_PEERS;
-  replicas.stragglers().SetDegraded(server_id,
-                                    are_messages_late || reason == Degradation::SLOW_DISK);
   if (verdict == verdicts.end()) {
     // The leaders probe it, and so learn that it accepts leaderships again.
     if (dependencies.liveness.IsReachable(server_id)) replicas.OnServerUp(server_id);
   } else if (verdict->second.has_quorum) {
+    const bool are_messages_late = DelaysMessages(verdict->second.degradation);
     if (are_messages_late) {
       TakeOverLeaderships(replicas, verdicts, server_id, /*attempt_index=*/0);
     }

@@ -13,4 +13,7 @@ void StartLeadershipHandover(HostEnvironment& environment, ReplicaSet& replicas,
 // long as the host.
 void ApplyHealthVerdict(ReplicaSet& replicas, const VerdictMap& verdicts, ServerId server_id);
 
+// Whether the server is degraded in a way that delays its answers to a leader.
+bool AreAcknowledgementsLate(const VerdictMap& verdicts, ServerId server_id);
+
 }  // namespace nyala::replication

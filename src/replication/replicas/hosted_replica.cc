@@ -56,9 +56,9 @@ absl::Status HostedReplica::RestoreStateMachine(Snapshot snapshot) {
     FailWaiters();
     state_machine_.reset();
   }
-  is_corrupt_ = false;
+  integrity_ = Integrity::kIntact;
   environment_.hybrid_clock.RecordDurableTimestamp(group_.applied_timestamp());
-  GetGroupForInput().SetAvoidsLeadership(replicas_.AvoidsLeaderships());
+  UpdateLeadershipAvoidance();
   NYALA_ASSIGN_OR_RETURN(state_machine_,
                          environment_.delegate->CreateStateMachine(*this, std::move(snapshot)));
   SetPeers(ListPeers());
@@ -125,6 +125,7 @@ void HostedReplica::Process() {
   if (is_apply_paused_ && group_.is_leader()) EndApplyPause();
   ReportLeadership();
   ApplyCommittedEntries();
+  UpdateLeaderStall();
   ReportLeadership();
   // Inputs from the callbacks above are covered by this flush.
   is_scheduled_ = false;
@@ -186,6 +187,24 @@ void HostedReplica::ApplyCommittedEntries() {
       environment_.delegate->OnReplicaChanged(tablet_id_);
     }
   }
+}
+
+// A flush may hang for long, and the tablet is unavailable until its leader has applied its log.
+void HostedReplica::UpdateLeaderStall() {
+  const bool has_stalled =
+      has_stalled_as_leader_ ? HasUnappliedEntries() : group_.is_leader() && IsApplyDeferred();
+  if (std::exchange(has_stalled_as_leader_, has_stalled) == has_stalled) return;
+  UpdateLeadershipAvoidance();
+  // An idle leader would not learn that this replica accepts leaderships again.
+  const raft::Member* leader = group_.FindLeader();
+  if (leader != nullptr && !group_.is_leader()) {
+    SendAfterSync(leader->id, raft::AppendAck{group_.commit_index(), group_.avoids_leadership()});
+  }
+}
+
+void HostedReplica::UpdateLeadershipAvoidance() {
+  GetGroupForInput().SetAvoidsLeadership(replicas_.AvoidsLeaderships() || is_corrupt() ||
+                                         has_stalled_as_leader_);
 }
 
 void HostedReplica::RecordAppliedEntry(const raft::Entry& entry) {
@@ -370,23 +389,23 @@ void HostedReplica::FailWaiters() {
 void HostedReplica::RequestCheckpoint() { replicas_.checkpointer().RequestCheckpoint(tablet_id_); }
 
 void HostedReplica::ReportCorruption(const absl::Status& cause) {
-  if (std::exchange(is_corrupt_, true)) return;
-  has_failed_read_ = absl::IsDataLoss(cause);
+  if (is_corrupt()) return;
+  integrity_ = absl::IsDataLoss(cause) ? Integrity::kFailedRead : Integrity::kInvalidState;
   CountEvent("corrupt_replicas_total");
   environment_.runtime.logger.LogError("Tablet %d is corrupt and will be copied from a peer: %s",
                                        tablet_id_.value(), cause.ToString());
-  GetGroupForInput().SetAvoidsLeadership(true);
+  UpdateLeadershipAvoidance();
   replicas_.callbacks().on_replica_corrupt(*this);
 }
 
 void HostedReplica::ClearCorruption() {
-  is_corrupt_ = false;
+  integrity_ = Integrity::kIntact;
   EndApplyPause();
   CountEvent("cleared_corruptions_total");
   environment_.runtime.logger.LogWarning("Tablet %d is readable again, and passes its checksums",
                                          tablet_id_.value());
   state_machine_->OnCorruptionCleared();
-  GetGroupForInput().SetAvoidsLeadership(replicas_.AvoidsLeaderships());
+  UpdateLeadershipAvoidance();
 }
 
 absl::Status HostedReplica::ReplaceReplica(

@@ -64,9 +64,12 @@ class HostedReplica final : public Replica, private raft::Environment {
 
   RecoveryState& recovery() { return recovery_; }
 
-  bool is_corrupt() const { return is_corrupt_; }
+  bool is_corrupt() const { return integrity_ != Integrity::kIntact; }
   // Whether it is corrupt because of a read, and not of a command that it does not know.
-  bool has_failed_read() const { return is_corrupt_ && has_failed_read_; }
+  bool has_failed_read() const { return integrity_ == Integrity::kFailedRead; }
+
+  // Called when a reason for raft::Group::SetAvoidsLeadership() has changed.
+  void UpdateLeadershipAvoidance();
   void ClearCorruption();
 
   // Keeps the applied index from passing the copy that is being fetched to replace corrupt data.
@@ -125,6 +128,12 @@ class HostedReplica final : public Replica, private raft::Environment {
   }
 
  private:
+  enum class Integrity : uint8_t {
+    kIntact,
+    kFailedRead,  // An extent is unreadable or damaged, which may pass. The rest can be copied.
+    kInvalidState,
+  };
+
   using ServerIdList = absl::InlinedVector<ServerId, 2>;
 
   struct Waiter {
@@ -144,6 +153,7 @@ class HostedReplica final : public Replica, private raft::Environment {
   void EndApplyPause();
   bool IsApplyDeferred() const;
   void ApplyCommittedEntries();
+  void UpdateLeaderStall();
   void RecordAppliedEntry(const raft::Entry& entry);
   bool HasUnreportedLeadership() const;
   void LearnAddressOfLearner(std::string_view configuration_entry);
@@ -191,8 +201,9 @@ class HostedReplica final : public Replica, private raft::Environment {
   MonotonicTime throttle_end_time_;
   uint64_t paused_command_bytes_ = 0;  // Its part of ReplicaSet::paused_command_bytes().
   bool is_scheduled_ = false;
-  bool is_corrupt_ = false;
-  bool has_failed_read_ = false;
+  Integrity integrity_ = Integrity::kIntact;
+  // From a new leader's wait for memory until the replica has applied all committed entries.
+  bool has_stalled_as_leader_ = false;
   bool is_configuration_unsynced_ = false;
   bool is_apply_paused_ = false;
   std::unique_ptr<StateMachine> state_machine_;  // Last, since its destructor may use the replica.

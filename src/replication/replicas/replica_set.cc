@@ -238,7 +238,7 @@ void ReplicaSet::AvoidLeaderships() {
 void ReplicaSet::SetDegraded(bool is_degraded) {
   is_degraded_ = is_degraded;
   for (const auto& [tablet_id, replica] : replicas_) {
-    replica->GetGroupForInput().SetAvoidsLeadership(AvoidsLeaderships() || replica->is_corrupt());
+    replica->UpdateLeadershipAvoidance();
   }
 }
 

@@ -213,10 +213,11 @@ TEST(StragglerTrackerTest, OneFrameOfTimelyAnswersLeavesAServerOverdue) {
 TEST(StragglerTrackerTest, DegradedServerStaysOverdue) {
   raft::StragglerTracker tracker;
   const ServerId server_id(1);
-  tracker.SetDegraded(server_id, true);
+  bool is_degraded = true;
+  tracker.SetDegradationCheck([&](ServerId /*server_id*/) { return is_degraded; });
   tracker.RecordTimelyAnswer(server_id, MonotonicTime(1h));
   EXPECT_TRUE(tracker.IsOverdue(server_id));
-  tracker.SetDegraded(server_id, false);
+  is_degraded = false;
   tracker.RecordTimelyAnswer(server_id, MonotonicTime(1h));
   EXPECT_FALSE(tracker.IsOverdue(server_id));
 }

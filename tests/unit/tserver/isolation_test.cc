@@ -138,9 +138,11 @@ TEST_F(IsolationTest, NewLeaderAppliesCompressedBacklogWithinTwiceItsMemoryBudge
   EXPECT_GT(GetMetric(server, "rows_applied_total"), 20);
   EXPECT_LT(GetMetric(server, "rows_applied_total"), 40);
   ASSERT_TRUE(nodes_[server]->disk().Rename(kMovedDirectory, kExtentDirectory).ok());
-  nodes_[(server + 1) % kServerCount]->Start();
+  // Without a successor, the leader must apply the backlog itself.
   world_.RunFor(5s);
   EXPECT_EQ(WaitForLeader(), server);
+  nodes_[(server + 1) % kServerCount]->Start();
+  world_.RunFor(5s);
   ExpectEqualChecksums(80);
 }
 
@@ -176,7 +178,6 @@ TEST_F(IsolationTest, NewLeaderAppliesUncompressedCommandsWhileAnotherBacklogWai
   EXPECT_TRUE(GetHost(server).FindReplica(kOtherTabletId)->IsReadyLeader());
 }
 
-// An expected failure: it is skipped while the known issue shows.
 TEST_F(IsolationTest, TabletHasAReadyLeaderWhileACompressedBacklogWaitsForFlushes) {
   StartCluster();
   const int leader = WaitForLeader();
@@ -184,10 +185,7 @@ TEST_F(IsolationTest, TabletHasAReadyLeaderWhileACompressedBacklogWaitsForFlushe
   ASSERT_NO_FATAL_FAILURE(CreateBacklog(server));
   TransferLeadership(kTabletId, server);
   world_.RunFor(500ms);
-  if (!GetHost(server).FindReplica(kTabletId)->IsReadyLeader() &&
-      !GetHost(leader).FindReplica(kTabletId)->IsReadyLeader()) {
-    GTEST_SKIP() << "the tablet with the compressed backlog has no ready leader";
-  }
+  ASSERT_TRUE(GetHost(leader).FindReplica(kTabletId)->IsReadyLeader());
   EXPECT_EQ(GetRow(79), "79," + std::string(100 * kKiB, 'x'));
 }
 
