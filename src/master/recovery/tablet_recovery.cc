@@ -453,6 +453,7 @@ void TabletRecovery::SendRecoverReplicas(const RecoveryRef& recovery) {
       auto& damaged = *requests[survivor_id].add_damaged_survivors();
       damaged.set_tablet_id(tablet_id.value());
       *damaged.mutable_server() = context_.GetTabletServerAddress(server_id);
+      damaged.set_retains_replica(recovery->retaining_ids.contains(server_id));
     }
     if (auto quarantined = recovery->quarantined_replicas[survivor_id].extract(tablet_id)) {
       *requests[survivor_id].add_quarantined_replicas() = std::move(quarantined.mapped().summary);

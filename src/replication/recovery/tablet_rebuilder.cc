@@ -73,6 +73,12 @@ absl::Status MakeReplicaChangedError() {
   return absl::AbortedError("the replica changed during the recovery; repeat the command");
 }
 
+absl::Status MakeUpgradeRequiredError() {
+  return absl::FailedPreconditionError(
+      "its most recent replica is corrupt, and release 0.4.0 would delete the other survivors; "
+      "upgrade their servers and the masters, and repeat the command");
+}
+
 // An empty `refusal` means success.
 void AddResult(TabletId tablet_id, std::string refusal, proto::RecoverReplicasResponse& response) {
   proto::RecoverReplicasResponse::TabletResult& result = *response.add_results();
@@ -323,17 +329,22 @@ void TabletRebuilder::ReconstructSnapshot(TabletId tablet_id, const StoredCheckp
       record.state(), checkpoint->extents,
       replicas_.dependencies().server_state.common_states().FindState(record.common_state_id())};
   std::vector<proto::ServerAddress> survivors;
+  bool are_survivors_retained = true;
   for (const auto& survivor : rebuild.calls.front()->request.damaged_survivors()) {
-    if (survivor.tablet_id() == tablet_id.value()) survivors.push_back(survivor.server());
+    if (survivor.tablet_id() != tablet_id.value()) continue;
+    survivors.push_back(survivor.server());
+    are_survivors_retained &= survivor.retains_replica();
   }
   const Timestamp timestamp = record.index_timestamp();
   if (survivors.empty()) {
     return FinishRebuild(tablet_id, BootstrapGroup(tablet_id, timestamp, std::move(snapshot)));
   }
-  auto on_done = [this, tablet_id, timestamp, snapshot](const absl::StatusOr<Snapshot>& intact) {
+  auto on_done = [this, tablet_id, timestamp, snapshot,
+                  are_survivors_retained](const absl::StatusOr<Snapshot>& intact) {
     if (!intact.ok()) {
       environment_.runtime.logger.LogError("Cannot reconstruct the damaged rows of tablet %d: %s",
                                            tablet_id.value(), intact.status().ToString());
+      if (!are_survivors_retained) return FinishRebuild(tablet_id, MakeUpgradeRequiredError());
     }
     // A copy from an equally recent peer may have restored the replica during the attempt.
     if (HostedReplica* replica = replicas_.FindReplica(tablet_id);

@@ -1,4 +1,6 @@
 // Tablets whose most recent replicas all have a damaged extent, and their forced recoveries.
+#include "proto/replication.pb.h"
+#include "rpc/rpc_client.h"
 #include "simulation/cluster/log_damage.h"
 #include "unit/client/simulated_cluster_fixture.h"
 #include "unit/recovery/retained_directories.h"
@@ -360,6 +362,34 @@ TEST_F(DamagedSurvivorTest, FailedJoinKeepsTheNewestWritesAndTheOlderIntactSurvi
   EXPECT_EQ(LocateId(0).voter_addresses.size(), 5);
   EXPECT_TRUE(IsFileRetained(intact_file));
   EXPECT_TRUE(RecoverTablet(/*max_attempt_count=*/6).is_corrupt);
+}
+
+// The request is that of a master of release 0.4.0, which does not set `retains_replica`.
+TEST_F(DamagedSurvivorTest, FailedJoinIsRefusedUnlessTheOtherSurvivorRetainsItsReplica) {
+  LoseMajorityWithALaggingSurvivor(/*has_damaged_new_rows=*/true);
+  proto::RecoverReplicasRequest request;
+  request.add_tablet_ids(LocateId(0).tablet_id);
+  auto& survivor = *request.add_damaged_survivors();
+  survivor.set_tablet_id(request.tablet_ids(0));
+  survivor.mutable_server()->set_address(survivors_[1]);
+  const ClusterHealth health = client().CheckCluster();
+  for (const auto& server : health.status.tservers) {
+    if (server.address == survivors_[1]) survivor.mutable_server()->set_server_id(server.server_id);
+    if (std::ranges::count(lost_servers_, server.address) != 0) {
+      request.add_lost_server_ids(server.server_id);
+    }
+  }
+  simulation::SimulatedNode& node = world().AddNode("previous-master");
+  const Pending<absl::StatusOr<rpc::Reply<proto::RecoverReplicasResponse>>> reply;
+  node.Own(rpc::RpcClient::Create(node.runtime()))
+      .Call<proto::RecoverReplicasResponse>({.address = survivors_[0], .timeout = 60s},
+                                            proto::METHOD_RECOVER_REPLICAS, request, {},
+                                            reply.MakeCallback());
+  EXPECT_THAT(reply.Await(world()).value().message.results(0).refusal(),
+              testing::HasSubstr("upgrade"));
+  EXPECT_TRUE(ReadRetainedFiles().empty());
+  ASSERT_EQ(RecoverTablet().refusal, "");
+  EXPECT_EQ(client().GetAmount(kRowCount), 7);
 }
 
 TEST_F(DamagedSurvivorTest, RetainedReplicaOutlivesTheOnlyReplicaOfTheRebuiltTablet) {
