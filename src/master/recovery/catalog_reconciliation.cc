@@ -234,6 +234,12 @@ class Reconciler {
       for (uint32_t bucket = 0; bucket < tablets.size(); ++bucket) {
         if (tablets[bucket] != nullptr) {
           add_tablet(*tablets[bucket]);
+        } else if (lost_server_count_ == 0 && !inventory_.has_named_server &&
+                   IsRangeNewAndInUse(tablets)) {
+          return absl::FailedPreconditionError(absl::StrFormat(
+              "table '%s' has tablets on a tablet server that no other server knows. Start that "
+              "server, or pass its address to --lost, which replaces those tablets by empty ones",
+              info.name()));
         } else if (live_server_ids_.empty()) {
           return absl::FailedPreconditionError("all tablet servers are lost; start a new one");
         } else {

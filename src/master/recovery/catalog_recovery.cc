@@ -186,6 +186,7 @@ class CatalogRebuild : public std::enable_shared_from_this<CatalogRebuild> {
         SelectServersToBan(survey_, inventory_.ListUndescribedTablets(copy_),
                            {request_.lost_servers().begin(), request_.lost_servers().end()}));
     for (const auto& [server_id, finding] : ban_findings) response_.add_findings(finding);
+    inventory_.has_named_server = !request_.lost_servers().empty();
     inventory_.lost_server_ids = copy_.lost_server_ids();
     for (const auto& [server_id, addresses] : survey_.addresses) {
       inventory_.server_addresses.try_emplace(

@@ -96,7 +96,8 @@ std::optional<Candidate> AssembleRange(Tablets tablets, bool has_lost_servers) {
     const TabletEvidence*& selected = candidate.tablets[tablet->bucket];
     if (selected == nullptr || rank_in_bucket(tablet) > rank_in_bucket(selected)) selected = tablet;
   }
-  if (std::ranges::count(candidate.tablets, nullptr) != 0 && !has_lost_servers && !best.is_listed) {
+  if (std::ranges::count(candidate.tablets, nullptr) != 0 && !has_lost_servers && !best.is_listed &&
+      !IsRangeNewAndInUse(candidate.tablets)) {
     return std::nullopt;
   }
   for (const TabletEvidence*& tablet : candidate.tablets) {
@@ -106,6 +107,12 @@ std::optional<Candidate> AssembleRange(Tablets tablets, bool has_lost_servers) {
 }
 
 }  // namespace
+
+bool IsRangeNewAndInUse(const Tablets& tablets) {
+  return std::ranges::any_of(tablets, [](const TabletEvidence* tablet) {
+    return tablet != nullptr && tablet->IsNewAndInUse();
+  });
+}
 
 RangeMap SelectRanges(const EvidenceMap& tablets, bool has_lost_servers) {
   std::map<std::pair<RangeBounds, uint32_t>, Tablets> groups;

@@ -11,9 +11,13 @@ namespace nyala::master {
 // By bucket. Null for a bucket that has no replica left.
 using RangeMap = std::map<RangeBounds, std::vector<const TabletEvidence*>>;
 
+// Whether TabletEvidence::IsNewAndInUse() holds for any of `tablets`, which may include nulls.
+bool IsRangeNewAndInUse(const std::vector<const TabletEvidence*>& tablets);
+
 // Returns the ranges that were not dropped. Of overlapping ones, it takes the last that was
 // visible, and otherwise the first. Unless `has_lost_servers`, an unlisted range that lacks a
-// bucket is the remainder of an unfinished creation or drop. The result points into `tablets`.
+// bucket and is not in use is the remainder of an unfinished creation or drop. The result points
+// into `tablets`.
 RangeMap SelectRanges(const EvidenceMap& tablets, bool has_lost_servers);
 
 }  // namespace nyala::master

@@ -26,6 +26,10 @@ struct TabletEvidence {
   // Clients may have known the tablet.
   bool WasVisible() const { return is_listed || has_rows; }
 
+  // Its range was completely created after the copy. If no tablet of that range is sealed, none has
+  // been deleted either, so a missing bucket is on a server that has not answered.
+  bool IsNewAndInUse() const { return !is_listed && has_rows && state == State::kMajority; }
+
   TabletId id;
   RangeBounds bounds;
   uint32_t bucket = 0;

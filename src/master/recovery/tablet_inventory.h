@@ -41,9 +41,11 @@ struct TabletInventory {
   absl::btree_set<TabletId> quarantined_tablet_ids;
   FeatureLevel feature_level = 0;
 
-  // Every tablet server. Each has either answered, or is in `lost_server_ids`.
+  // Every known tablet server. Each has either answered, or is in `lost_server_ids`.
   std::map<ServerId, std::string> server_addresses;
   absl::btree_set<ServerId> lost_server_ids;
+  // The operator has named a lost server, which may be one that the survey has not found.
+  bool has_named_server = false;
 };
 
 }  // namespace nyala::master

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/check.h"
 #include "master/catalog/name_history.h"
 #include "schema/partition_schema.h"
 #include "unit/master/model/cluster_model.h"
@@ -40,8 +41,12 @@ class CatalogReconciliationTest : public ::testing::Test {
     ASSERT_TRUE(copy_.BeginOperation(request).ok());
   }
 
-  // All three servers have the copy's tablets and `tablets`.
   void Reconcile(std::vector<TabletSpec> tablets, FeatureLevel feature_level = 0) {
+    ASSERT_EQ(TryReconcile(std::move(tablets), feature_level), absl::OkStatus());
+  }
+
+  // All three servers have the copy's tablets and `tablets`.
+  absl::Status TryReconcile(std::vector<TabletSpec> tablets, FeatureLevel feature_level = 0) {
     tablets.push_back({.id = 2, .bucket = 0, .lower_bound = 0});
     tablets.push_back({.id = 3, .bucket = 1, .lower_bound = 0});
     const proto::TableInfo& info = copy_.catalog.GetTable(TableId(1)).info;
@@ -66,14 +71,16 @@ class CatalogReconciliationTest : public ::testing::Test {
       *output.mutable_configuration() = ToProto(copy_.GetConfiguration(TabletId(2)));
     }
     TabletInventory inventory;
+    inventory.has_named_server = has_named_server_;
     for (const uint64_t server_id : {1, 2, 3}) {
       response.set_server_id(server_id);
-      ASSERT_EQ(inventory.AddResponse(response, ClusterId(1)), absl::OkStatus());
+      inventory.server_addresses[ServerId(server_id)] = std::to_string(server_id);
+      NYALA_RETURN_IF_ERROR(inventory.AddResponse(response, ClusterId(1)));
     }
     const auto reconciled = ReconcileCatalog(copy_.catalog, inventory, kRecoveryTimestamp,
                                              /*first_unused_number=*/1000);
-    ASSERT_EQ(result_.RestoreSnapshot(reconciled.value().snapshot.SerializeAsString()),
-              absl::OkStatus());
+    NYALA_RETURN_IF_ERROR(reconciled.status());
+    return result_.RestoreSnapshot(reconciled->snapshot.SerializeAsString());
   }
 
   // Those of table 1 after its first range.
@@ -85,6 +92,7 @@ class CatalogReconciliationTest : public ::testing::Test {
     return ids;
   }
 
+  bool has_named_server_ = false;
   ClusterModel copy_;
   ClusterModel result_model_;
   Catalog& result_ = result_model_.catalog;
@@ -118,9 +126,6 @@ TEST_F(CatalogReconciliationTest, GenerationsOfARangeAreNotMixed) {
   // The successor is incomplete.
   Reconcile({{.id = 4, .has_rows = true}, {.id = 5, .bucket = 1}, {.id = 7, .bucket = 1}});
   EXPECT_THAT(ListAddedTablets(), ElementsAre(4, 5));
-  // One bucket of the visible generation is missing.
-  Reconcile({{.id = 4, .has_rows = true}, {.id = 6}, {.id = 7, .bucket = 1}});
-  EXPECT_THAT(ListAddedTablets(), IsEmpty());
   // The drop has begun.
   Reconcile({{.id = 4, .is_sealed = true},
              {.id = 5, .bucket = 1, .has_rows = true},
@@ -129,6 +134,21 @@ TEST_F(CatalogReconciliationTest, GenerationsOfARangeAreNotMixed) {
   EXPECT_THAT(ListAddedTablets(), ElementsAre(6, 7));
   EXPECT_TRUE(result_.IsTabletDropped(TabletId(4)));
   EXPECT_FALSE(result_.IsTabletDropped(TabletId(5)));
+  // One bucket of the visible generation is missing.
+  has_named_server_ = true;
+  Reconcile({{.id = 4, .has_rows = true}, {.id = 6}, {.id = 7, .bucket = 1}});
+  EXPECT_THAT(ListAddedTablets(), ElementsAre(4, 1000));
+}
+
+// The witness records of release 0.4.0 have no addresses, so the survey can miss a server.
+TEST_F(CatalogReconciliationTest, BucketOnAnUnknownServerIsAwaitedUntilAServerIsNamed) {
+  EXPECT_TRUE(absl::IsFailedPrecondition(TryReconcile({{.id = 4, .has_rows = true}})));
+  has_named_server_ = true;
+  Reconcile({{.id = 4, .has_rows = true}});
+  EXPECT_THAT(ListAddedTablets(), ElementsAre(4, 1000));
+  // The remainder of an unfinished creation has no rows.
+  Reconcile({{.id = 4}});
+  EXPECT_THAT(ListAddedTablets(), IsEmpty());
 }
 
 TEST_F(CatalogReconciliationTest, RangeWithRowsPrecedesAnEmptyOneWithOtherBounds) {
