@@ -342,6 +342,33 @@ TEST_F(MasterRecoveryTest, ServerThatOnlyItsWitnessesKnowIsAwaited) {
   EXPECT_EQ(ScanByName("recovered_1").value(), MakePairs(0, 200));
 }
 
+TEST_F(ThreeServerRecoveryTest, OmittedTabletNeitherServesAfterARestartNorReturnsInARecovery) {
+  const Names addresses = {"tserver0:7051", "tserver1:7051", "tserver2:7051"};
+  const DiskImage backup = BackUpMaster();
+  // The copy knows none of the new identities, and all are silent during the recovery.
+  for (const std::string& address : addresses) {
+    RestartWithEmptyDisk(address);
+    world().RunFor(10s);
+  }
+  CreateTable(DefineHashTable(2));
+  TestClient& writer = OpenOtherClient();
+  ASSERT_THAT(writer.Write(Operation::kUpsert, {{1, 1}}), IsOk());
+  GetNode(writer.name()).Pause();
+  for (const std::string& address : addresses) GetNode(address).Crash(CrashKind::kKill);
+  RecoverFromBackup(backup, addresses);
+  for (const std::string& address : addresses) GetNode(address).Start();
+  world().RunFor(10s);
+
+  CrashMasters();
+  for (const std::string& address : addresses) GetNode(address).Crash(CrashKind::kPowerLoss);
+  for (const std::string& address : addresses) GetNode(address).Start();
+  world().RunFor(10s);
+  GetNode(writer.name()).Resume();
+  EXPECT_THAT(writer.Write(Operation::kUpsert, {{1, 2}}, 5s), Not(IsOk()));
+  EXPECT_THAT(RecoverFromBackup(backup, addresses), Contains(HasSubstr("belong to no table")));
+  EXPECT_TRUE(absl::IsNotFound(ScanByName("recovered_1").status()));
+}
+
 // The range [200, 300) is added after the copy, and is the only one on its server.
 class UnfinishedAlterationTest : public MasterRecoveryTest {
  protected:
