@@ -9,6 +9,20 @@ namespace {
 
 using State = TabletEvidence::State;
 
+// A tablet without replicas may have moved to lost servers after the copy. A forced recovery looks
+// for quarantined replicas only at the addresses of its members.
+void AdoptQuarantinedConfiguration(const TabletInventory& inventory, TabletEvidence& tablet) {
+  const auto quarantined = inventory.quarantined_configurations.find(tablet.id);
+  if (quarantined == inventory.quarantined_configurations.end()) return;
+  const auto configuration = replication::FromProto(quarantined->second);
+  if (configuration.ok() && configuration->index > tablet.configuration.index &&
+      std::ranges::all_of(configuration->members, [&](const Member& member) {
+        return inventory.lost_server_ids.contains(member.id.server_id);
+      })) {
+    tablet.configuration = *configuration;
+  }
+}
+
 // A server that was down during a drop still has its replica, unsealed.
 void ClassifyTablet(const ServerIds& holder_ids, const TabletInventory& inventory,
                     TabletEvidence& tablet) {
@@ -34,8 +48,8 @@ void ClassifyTablet(const ServerIds& holder_ids, const TabletInventory& inventor
   } else if (!holder_ids.empty()) {
     tablet.state = State::kMinority;
   } else {
-    tablet.state =
-        inventory.quarantined_tablet_ids.contains(tablet.id) ? State::kQuarantined : State::kLost;
+    tablet.state = inventory.quarantined_configurations.contains(tablet.id) ? State::kQuarantined
+                                                                            : State::kLost;
   }
 }
 
@@ -77,6 +91,7 @@ EvidenceMap CollectEvidence(const Catalog& copy, const Table& table, TabletId fi
   }
   for (auto& [id, tablet] : tablets) {
     const auto reported = reported_tablets.find(id);
+    if (reported == reported_tablets.end()) AdoptQuarantinedConfiguration(inventory, tablet);
     ClassifyTablet(reported == reported_tablets.end() ? ServerIds() : reported->second.server_ids,
                    inventory, tablet);
   }

@@ -30,7 +30,8 @@ absl::Status TabletInventory::AddResponse(const proto::DescribeTabletsResponse& 
   for (const proto::QuarantinedDirectory& directory : response.quarantined_directories()) {
     if (ClusterId(directory.cluster_id()) != cluster_id) continue;
     for (const auto& replica : directory.replicas()) {
-      quarantined_tablet_ids.emplace(replica.tablet_id());
+      proto::Configuration& newest = quarantined_configurations[TabletId(replica.tablet_id())];
+      if (replica.configuration().index() >= newest.index()) newest = replica.configuration();
     }
   }
   // By table ID and schema version.

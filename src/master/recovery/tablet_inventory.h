@@ -38,7 +38,8 @@ struct TabletInventory {
 
   std::map<TableId, ReportedTablets> tables;
   absl::btree_set<TabletId> absent_tablet_ids;
-  absl::btree_set<TabletId> quarantined_tablet_ids;
+  // The most recent one among each tablet's quarantined replicas.
+  std::map<TabletId, proto::Configuration> quarantined_configurations;
   FeatureLevel feature_level = 0;
 
   // Every known tablet server. Each has either answered, or is in `lost_server_ids`.

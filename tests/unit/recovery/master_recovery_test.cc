@@ -325,6 +325,21 @@ TEST_F(LostBucketTest, QuarantinedReplicaIsKeptForAForcedRecovery) {
   EXPECT_EQ(ScanByName("events").value(), MakePairs(0, 300));
 }
 
+TEST_F(LostBucketTest, QuarantinedReplicaThatMovedAfterTheCopyIsKept) {
+  const DiskImage backup = BackUpMaster();
+  ASSERT_THAT(SetServerMode(address_, ServerMode::kDraining), IsOk());
+  world().RunFor(30s);
+  const std::string target_address = LocateId(200).leader_address;
+  ASSERT_NE(target_address, address_);
+  StartMastersOnBackup(backup);
+  GetNode(target_address).Crash(CrashKind::kKill);
+  simulation::QuarantineManually(GetNode(target_address).disk(), world().random());
+  GetNode(target_address).Start();
+  RecoverMasters({target_address});
+  ASSERT_THAT(DeclareLost({target_address}), IsOk());
+  EXPECT_EQ(ScanByName("events").value(), MakePairs(0, 300));
+}
+
 TEST_F(MasterRecoveryTest, ServerThatOnlyItsWitnessesKnowIsAwaited) {
   const DiskImage backup = BackUpMaster();
   RestartWithEmptyDisk("tserver0");
