@@ -186,6 +186,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [The fourth audit](bugs/fourth-audit.md)
 - [A join without disk space advised to stop the intact survivor](bugs/full-disk-refusal-names-intact-survivor.md)
 - [Open: a full follower and a dead server stop scans, drops and repair](bugs/full-follower-blocks-drop-and-repair.md)
+- [Three losses in the redesigned recoveries](bugs/gaps-in-the-redesigned-recoveries.md)
 - [Overwritten rows filled the disks for good](bugs/garbage-keeps-disk-full.md)
 - [A garbled sector in progress destroyed earlier writes](bugs/garbled-sector-loses-write.md)
 - [A get outside all ranges kept an outdated schema](bugs/get-outside-ranges-keeps-old-schema.md)
