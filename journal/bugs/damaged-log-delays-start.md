@@ -22,6 +22,7 @@ them for 119 s, left a SIGTERM pending, and then quarantined the directory, sinc
 | Test the bits that are set in the parity syndrome first | Built. With 800 flips in a file that is 2% of the bits. Another flip cancels about as many, and those need the full search. It also makes a false match of the 32-bit checksum rarer, which fails the whole batch. |
 | Those two, and still a budget for each file | **Not enough**, which I had not expected: 22 s for 16 MB in files of 512 KiB. |
 | One budget for the log, refunded when the parity restores a file | Built: 1.4 s for the same test. Once it is spent, only the syndrome's bits are tested, so about 2% of the later flips stay. That needs several large records that are lost anyway. |
+| The same, but each file may have one failure | Built after a model that wrote none of the code tested it. A spent budget also cost files with only single flips: those that cancel in the syndrome, and all in a file without parity. It adds at most one failed search per file and pass: 2.7 s instead of 0.9 s for the same test, in one run each. The test is `LostRecordsDoNotPreventCorrectionsInALaterFile`. |
 | Follow the size fields past damaged records | Built. The bytewise search remains for a damaged size. |
 | Poll a cancellation flag in each loop of the start | Rejected: a hung read would still ignore the signal. A start tolerates a crash at any point, so `StartupSignalWatcher` exits from a second thread. |
 

@@ -166,6 +166,8 @@ absl::StatusOr<int> CorrectBatches(FileScanner& scanner, const SurveyedFile& fil
   if (!end_position) return 0;
   const LogFile& identity = file.identity;
   NYALA_ASSIGN_OR_RETURN(search.syndrome, ComputeSyndrome(scanner, identity.salt, *end_position));
+  // No search fails in a file with at most one flipped bit per record, so this corrects all of it.
+  search.failure_budget = std::max<int64_t>(search.failure_budget, 1);
   const int64_t initial_budget = search.failure_budget;
   int correction_count = 0;
   uint64_t position = kFileHeaderBytes;

@@ -31,7 +31,7 @@ struct BitSearch {
   // unless another error has cancelled it.
   std::string syndrome;
   // The other bits are tested only while this is positive. Each failure subtracts the square of the
-  // record's size.
+  // record's size. Each file starts with at least 1.
   int64_t failure_budget = 4 * kMaxCorrectedRecordBytes * kMaxCorrectedRecordBytes;
   uint64_t tested_bit_count = 0;
 };

@@ -264,6 +264,26 @@ TEST(WalSectorDamageTest, SalvageAfterDenseBitFlipsFindsEveryIntactRecord) {
   EXPECT_TRUE(salvaged.empty());
 }
 
+TEST(WalSectorDamageTest, LostRecordsDoNotPreventCorrectionsInALaterFile) {
+  constexpr size_t kParityBytes = 4608;
+  CheckedLog checked(1, 512 * kKiB);
+  DiskImage image = CreateImageWithLargeRecords(checked);
+  auto file = image.files.begin();
+  for (int count = 0; count < 8; ++count, ++file) {
+    for (size_t position = 1000; position < file->second.size(); position += 20'000) {
+      file->second[position] ^= 1;
+    }
+  }
+  auto& [path, bytes] = *file;
+  const std::string expected = bytes;
+  // These flips are in different records, and cancel each other in the syndrome.
+  bytes[1000] ^= 1;
+  bytes[1000 + 20 * kParityBytes] ^= 1;
+  checked.node().disk().RestoreImage(image);
+  ASSERT_TRUE(absl::IsDataLoss(OpenWithRepair(checked)));
+  EXPECT_TRUE(checked.node().disk().SaveImage().files.at(path) == expected);
+}
+
 TEST(WalSectorDamageTest, MissingFileGivesDataLossAndCanBeReleased) {
   CheckedLog checked(1, 1 * kKiB);
   ASSERT_EQ(checked.Open(), absl::OkStatus());
