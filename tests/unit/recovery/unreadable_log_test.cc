@@ -44,20 +44,24 @@ class UnreadableLogTest : public SimulatedClusterFixture {
     damaged_address_ =
         LocateId(0).voter_addresses.size() == 1 ? LocateId(0).voter_addresses[0] : addresses_[2];
     simulation::SimulatedNode& node = GetNode(damaged_address_);
-    const auto& [log_path, old_size] = *old_sizes[damaged_address_].rbegin();
+    // By file name. The records may continue in a new file.
+    std::map<std::string, std::pair<uint64_t, uint64_t>> byte_ranges;
+    for (const auto& [path, size] : GetLogSizes(damaged_address_)) {
+      const uint64_t old_size = old_sizes[damaged_address_][path];
+      if (old_size < size) byte_ranges[path.substr(path.rfind('/'))] = {old_size, size};
+    }
     const auto count_rebuilds = [&node] {
       return node.metrics().GetMetric("log_rebuilds_total").value();
     };
-    node.disk().SetReadFault([count_rebuilds, rebuild_count = count_rebuilds(),
-                              suffix = log_path.substr(log_path.rfind('/')),
-                              start_offset = old_size,
-                              end_offset = GetLogSizes(damaged_address_).at(log_path)](
+    node.disk().SetReadFault([count_rebuilds, rebuild_count = count_rebuilds(), byte_ranges](
                                  const std::string& path, uint64_t offset, uint64_t size) {
       // A rebuilt log has the path of the old one.
       const bool is_rebuilt =
           path.starts_with("/data/current/log/") && count_rebuilds() > rebuild_count;
-      return !is_rebuilt && path.ends_with(suffix) && offset < end_offset &&
-             start_offset < offset + size;
+      const auto range = byte_ranges.find(path.substr(path.rfind('/')));
+      if (is_rebuilt || range == byte_ranges.end()) return false;
+      const auto [start_offset, end_offset] = range->second;
+      return offset < end_offset && start_offset < offset + size;
     });
   }
 
@@ -292,6 +296,8 @@ TEST_F(UnreadableLogTest, RecoveryDoesNotWaitForUnreadableEntriesThatACandidateH
   FailReadsOfRecords(
       [&] { ASSERT_THAT(client().Write(Operation::kInsert, MakePairs(10, 3000)), IsOk()); });
   world().RunFor(3s);
+  // The candidate must not lead, or its crash would lead to an election entry that it lacks.
+  if (LocateId(0).leader_address == addresses_[1]) std::swap(addresses_[0], addresses_[1]);
   GetNode(addresses_[1]).Crash(CrashKind::kKill);
   LoseMajority();
   EXPECT_EQ(PlanRecovery().unreadable_log_address, "");
