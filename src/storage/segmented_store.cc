@@ -11,24 +11,7 @@
 namespace nyala::storage {
 namespace {
 
-// A tablet is idle after this many maintenance passes without a write.
-constexpr uint8_t kIdlePassCount = 3;
-// Row counts do not reveal the deletion of a few large rows. So after this many passes, a tablet
-// with segments is flushed and measured, however few rows were written.
-constexpr uint8_t kPeriodicPassCount = 30;
 constexpr uint8_t kRetentionCheckPassCount = 10;
-// Rows that supersede less than one of this many parts of a tablet wait for the periodic pass.
-constexpr uint64_t kMeasurementStepCount = 32;
-// A tablet that is being written is flushed early if that may free this many times its memtable.
-constexpr uint64_t kMinFreedBytesPerFlushedByte = 4;
-
-Timestamp SubtractRetention(Timestamp time, Duration retention) {
-  return time - std::min<Timestamp>(time, retention.count());
-}
-
-uint32_t AddRowCounts(uint64_t left, uint64_t right) {
-  return std::min<uint64_t>(left + right, UINT32_MAX);
-}
 
 RowPresence ReadVersion(const Version& version, const schema::Schema& source,
                         const schema::Schema& target, std::string* value) {
@@ -57,22 +40,21 @@ SegmentedStore::SegmentedStore(StoreScheduler& scheduler, schema::SchemaRef sche
     : scheduler_(scheduler),
       listener_(listener),
       id_(scheduler.AddStore(*this)),
-      options_(options),
+      table_id_(options.table_id),
       schema_(std::move(schema)),
       snapshot_schema_(schema_),
       last_timestamp_(state.last_timestamp),
       min_next_timestamp_(state.last_timestamp + 1),
       snapshot_timestamp_(state.last_timestamp),
-      history_floor_(state.history_floor) {
+      retention_(options, state.history_floor) {
   const bool has_segments = !state.segments.live.empty() || !state.segments.history.empty();
   SetSegments(has_segments ? std::make_shared<SegmentSet>(std::move(state.segments))
                            : scheduler.empty_segments());
   recorded_segments_ = segments_;
   for (const SegmentRef& segment : segments_->live) {
     const SegmentSummary& summary = segment->summary;
-    unmeasured_row_count_ = AddRowCounts(unmeasured_row_count_, segment == segments_->live.front()
-                                                                    ? summary.tombstone_count
-                                                                    : summary.row_count);
+    compaction_.AddUnmeasuredRows(segment == segments_->live.front() ? summary.tombstone_count
+                                                                     : summary.row_count);
   }
 }
 
@@ -98,7 +80,7 @@ void SegmentedStore::StageVersion(Timestamp timestamp, std::string_view key,
 
 void SegmentedStore::AccountStagedRows() {
   if (staged_bytes_ == 0) return;
-  idle_pass_count_ = 0;
+  compaction_.RecordWrite();
   unflushed_bytes_ += staged_bytes_;
   scheduler_.AddUnflushedBytes(std::exchange(staged_bytes_, 0));
   unprepared_row_count_ += staged_row_count_;
@@ -204,13 +186,13 @@ std::shared_ptr<TabletContents> SegmentedStore::CaptureContents() {
 TabletView SegmentedStore::CreateLookupView() { return {CaptureSegments(), last_timestamp_}; }
 
 absl::StatusOr<TabletView> SegmentedStore::CreateScanView(Timestamp timestamp) {
-  if (timestamp < history_floor_) {
+  if (timestamp < retention_.floor()) {
     return absl::OutOfRangeError(
         absl::StrCat("timestamp ", timestamp, " is older than the table's history retention of ",
-                     std::chrono::duration<double>(options_.history_retention).count(),
-                     " s; scan at timestamp ", history_floor_, " or later"));
+                     std::chrono::duration<double>(retention_.duration()).count(),
+                     " s; scan at timestamp ", retention_.floor(), " or later"));
   }
-  scheduler_.history_pins().PinTimestamp(options_.table_id, timestamp);
+  scheduler_.history_pins().PinTimestamp(table_id_, timestamp);
   CountScan();
   are_scans_expected_ = true;
   // A sorted index or cached marks may know of versions that are newer than the view.
@@ -223,46 +205,26 @@ void SegmentedStore::CountScan() {
   if (memtable_ && !is_flushing() && ++idle_scan_count_ == options.idle_memtable_scan_count) {
     scheduler_.RequestCheckpointSoon(id_);
   }
-  extra_visit_count_ += segments_->live.size() - 1;
-  if (!is_compacting_ && IsMergeAmortized(*segments_, extra_visit_count_, options)) {
+  compaction_.RecordScan(segments_->live.size());
+  if (!compaction_.is_job_running() &&
+      IsMergeAmortized(*segments_, compaction_.extra_visit_count(), options)) {
     scheduler_.RequestCompactionSoon(id_);
   }
 }
 
-Timestamp SegmentedStore::ComputeExpiryTimestamp() const {
-  const Timestamp now = scheduler_.GetServerTimestamp();
-  const Timestamp known_time = options_.may_lag ? std::min(now, last_timestamp_) : now;
-  return std::max(SubtractRetention(known_time, options_.history_retention),
-                  confirmed_expiry_timestamp_);
+HistoryRetention::Times SegmentedStore::GetRetentionTimes() const {
+  return {scheduler_.GetServerTimestamp(), last_timestamp_};
 }
 
-Timestamp SegmentedStore::ComputeHistoryFloor() const {
-  // No version ends after last_timestamp_, so a higher floor would only refuse scans.
-  return std::max(history_floor_,
-                  std::min({ComputeExpiryTimestamp(), last_timestamp_,
-                            scheduler_.history_pins().GetOldestPin(options_.table_id)}));
+Timestamp SegmentedStore::GetOldestPin() const {
+  return scheduler_.history_pins().GetOldestPin(table_id_);
 }
 
 bool SegmentedStore::NeedsRetentionCheck() const {
   const bool may_have_superseded_rows = memtable_ || segments_->live.size() > 1;
-  if (!may_have_superseded_rows && segments_->history.empty()) return false;
-  const Timestamp known_timestamp = std::max(ComputeExpiryTimestamp(), history_floor_);
-  if (is_retention_check_due_ && known_timestamp < last_timestamp_) return true;
-  const Timestamp expected_timestamp =
-      SubtractRetention(scheduler_.GetServerTimestamp(), options_.history_retention);
-  const auto would_expire = [&](Timestamp end) {
-    return end > known_timestamp && end <= expected_timestamp;
-  };
-  return (may_have_superseded_rows && would_expire(last_timestamp_)) ||
-         std::ranges::any_of(segments_->history, [&](const SegmentRef& segment) {
-           return would_expire(segment->summary.max_timestamp);
-         });
-}
-
-void SegmentedStore::ConfirmHistoryRetention(Duration retention, Timestamp time) {
-  is_retention_check_due_ = false;
-  confirmed_expiry_timestamp_ =
-      std::max(confirmed_expiry_timestamp_, SubtractRetention(time, retention));
+  // An idle tablet without history does not read the clock.
+  return (may_have_superseded_rows || !segments_->history.empty()) &&
+         retention_.NeedsConfirmation(GetRetentionTimes(), *segments_, may_have_superseded_rows);
 }
 
 const CancellationFlag& SegmentedStore::GetCancellationFlag() {
@@ -281,7 +243,7 @@ void SegmentedStore::CreateSnapshot(SnapshotCallback on_done) {
   RaiseHistoryFloor();
   FlushTask task{.store_id = id_,
                  .is_cancelled = GetCancellationFlag(),
-                 .history_floor = history_floor_,
+                 .history_floor = retention_.floor(),
                  .keeps_history_tombstones = KeepsHistoryTombstones(),
                  .has_older_segments = !segments_->live.empty()};
   const auto& resources = scheduler_.resources();
@@ -301,7 +263,7 @@ void SegmentedStore::CompleteFlush(std::span<const SegmentRef> outputs) {
   auto segments = std::make_shared<SegmentSet>(*segments_);
   for (const SegmentRef& output : outputs) {
     if (output->summary.kind == SegmentKind::kLive && !segments->live.empty()) {
-      unmeasured_row_count_ = AddRowCounts(unmeasured_row_count_, output->summary.row_count);
+      compaction_.AddUnmeasuredRows(output->summary.row_count);
     }
     segments->GetSegments(output->summary.kind).push_back(output);
   }
@@ -315,7 +277,7 @@ void SegmentedStore::CompleteFlush(std::span<const SegmentRef> outputs) {
 void SegmentedStore::DeliverSnapshot(SnapshotCallback on_done) {
   has_unrecorded_changes_ = schema_ != snapshot_schema_;
   recorded_segments_ = segments_;
-  on_done(EncodeSnapshot(snapshot_timestamp_, history_floor_, *segments_));
+  on_done(EncodeSnapshot(snapshot_timestamp_, retention_.floor(), *segments_));
 }
 
 TabletStore::ReconstructionTask SegmentedStore::PrepareReconstruction(
@@ -337,26 +299,12 @@ CompactionContext SegmentedStore::MakeCompactionContext(const SpaceBudget& budge
           .options = scheduler_.options(),
           .extent_store = scheduler_.extent_store(),
           .budget = budget,
-          .history_floor = ComputeHistoryFloor(),
-          .extra_visit_count = extra_visit_count_,
-          .is_idle = idle_pass_count_ == kIdlePassCount};
+          .history_floor = retention_.ComputeFloor(GetRetentionTimes(), GetOldestPin()),
+          .extra_visit_count = compaction_.extra_visit_count(),
+          .is_idle = compaction_.IsIdle()};
 }
 
-bool SegmentedStore::IsMeasurementDue(const CompactionContext& context) const {
-  const std::span<const SegmentRef> live = segments_->live;
-  const uint64_t live_bytes = SumSegmentBytes(live);
-  if (live.empty() || live_bytes < context.options.min_tier_bytes) return false;
-  if (is_periodic_measurement_due_ && !is_flushing()) {
-    return unmeasured_row_count_ > 0 || HasDroppedColumn(live[0]->summary, context.schema);
-  }
-  const uint64_t added_bytes = EstimateSupersededBytes(live, unmeasured_row_count_);
-  return added_bytes > live_bytes / kMeasurementStepCount &&
-         IsGarbageMergeDue(live, added_bytes, context);
-}
-
-CompactionTask SegmentedStore::StartMeasurement(Timestamp history_floor) {
-  is_compacting_ = is_measurement_unused_ = true;
-  unmeasured_row_count_ = 0;
+CompactionTask SegmentedStore::MakeMeasurementTask(Timestamp history_floor) {
   std::shared_ptr<TabletContents> contents = CaptureSegments();
   contents->schema = snapshot_schema_;
   // Cached marks count as complete through this timestamp, so it precedes those of the memtables.
@@ -371,36 +319,26 @@ void SegmentedStore::CompleteMeasurement(std::span<const SegmentRef> segments,
                                          std::span<const SegmentGarbage> garbage) {
   for (size_t index = 0; index < segments.size(); ++index)
     segments[index]->garbage = garbage[index];
-  is_compacting_ = false;
-}
-
-void SegmentedStore::AbandonCompaction() {
-  // The next periodic measurement replaces one that has failed.
-  if (is_measurement_unused_) unmeasured_row_count_ = AddRowCounts(unmeasured_row_count_, 1);
-  is_compacting_ = false;
+  compaction_.CompleteJob();
 }
 
 std::optional<CompactionTask> SegmentedStore::StartCompaction(const SpaceBudget& budget) {
-  if (is_compacting_ || is_corrupt_ || scheduler_.IsFlushStalled(id_)) return std::nullopt;
+  if (compaction_.is_job_running() || is_corrupt_ || scheduler_.IsFlushStalled(id_))
+    return std::nullopt;
   const CompactionContext context = MakeCompactionContext(budget);
-  // Frequent flushes must not cause only measurements.
-  if (!is_measurement_unused_) {
-    const bool is_measurement_due = IsMeasurementDue(context);
-    if (!is_flushing()) is_periodic_measurement_due_ = false;
-    if (is_measurement_due) return StartMeasurement(context.history_floor);
+  if (compaction_.TryStartMeasurement(segments_->live, context, is_flushing())) {
+    return MakeMeasurementTask(context.history_floor);
   }
-  is_measurement_unused_ = false;
   CompactionPlan plan = PlanCompaction(*segments_, context);
   scheduler_.SetBlockedMergeBytes(id_, plan.blocked_bytes);
   if (plan.empty()) return std::nullopt;
-  is_compacting_ = true;
-  if (plan.merged == segments_->live) extra_visit_count_ = 0;
+  compaction_.StartCompaction(/*merges_all_segments=*/plan.merged == segments_->live);
   if (!plan.merged.empty()) RaiseHistoryFloor();
   return CompactionTask{id_,
                         GetCancellationFlag(),
                         std::move(plan),
                         snapshot_schema_,
-                        history_floor_,
+                        retention_.floor(),
                         KeepsHistoryTombstones(),
                         scheduler_.options().get_feature_level() >= kFencingFeatureLevel};
 }
@@ -424,7 +362,7 @@ void SegmentedStore::CompleteCompaction(const CompactionPlan& plan,
   for (const SegmentRef& output : merge_outputs) {
     if (output->summary.kind == SegmentKind::kLive) {
       std::ranges::replace(segments->live, plan.merged.front(), output);
-      unmeasured_row_count_ = AddRowCounts(unmeasured_row_count_, output->summary.tombstone_count);
+      compaction_.AddUnmeasuredRows(output->summary.tombstone_count);
     } else {
       segments->history.push_back(output);
     }
@@ -433,7 +371,7 @@ void SegmentedStore::CompleteCompaction(const CompactionPlan& plan,
     std::erase(segments->GetSegments(input->summary.kind), input);
   SetSegments(std::move(segments));
   CountUnpreparedSegments(merge_outputs);
-  is_compacting_ = false;
+  compaction_.CompleteJob();
   has_unrecorded_changes_ = true;
   // Otherwise a checkpoint would flush a small segment, and the next flush may come soon anyway.
   const bool is_space_low = scheduler_.extent_store().GetSpaceBudget().is_low;
@@ -445,7 +383,7 @@ void SegmentedStore::DropExpiredHistory() {
   if (segments_->history.empty()) return;
   RaiseHistoryFloor();
   const auto is_expired = [&](const SegmentRef& segment) {
-    return segment->summary.max_timestamp <= history_floor_;
+    return segment->summary.max_timestamp <= retention_.floor();
   };
   if (std::ranges::none_of(segments_->history, is_expired)) return;
   auto segments = std::make_shared<SegmentSet>(*segments_);
@@ -454,41 +392,29 @@ void SegmentedStore::DropExpiredHistory() {
   has_unrecorded_changes_ = true;
 }
 
-// Deletes are small, so they reach no limit of the memtable.
 bool SegmentedStore::MayMemtableSupersedeMuch() const {
   if (!memtable_ || segments_->live.empty()) return false;
   const CompactionContext context =
       MakeCompactionContext(scheduler_.extent_store().GetSpaceBudget());
-  const uint64_t superseded_bytes =
-      EstimateSupersededBytes(segments_->live, memtable_->version_count());
-  const uint64_t live_bytes = SumSegmentBytes(segments_->live);
-  if (pass_count_ == kPeriodicPassCount) return live_bytes >= context.options.min_tier_bytes;
-  return (context.is_idle || std::min(superseded_bytes, live_bytes) >=
-                                 kMinFreedBytesPerFlushedByte * unflushed_bytes_) &&
-         superseded_bytes > live_bytes / kMeasurementStepCount &&
-         IsGarbageMergeDue(segments_->live, superseded_bytes, context);
+  return compaction_.IsEarlyFlushDue(segments_->live, context, memtable_->version_count(),
+                                     unflushed_bytes_);
 }
 
 void SegmentedStore::PerformMaintenance() {
   if (scheduler_.IsFlushStalled(id_)) {
     // A compaction frees its inputs only after the flush, whose space its outputs may have taken.
-    if (is_compacting_ || segments_ == recorded_segments_) return;
+    if (compaction_.is_job_running() || segments_ == recorded_segments_) return;
     scheduler_.SetBlockedMergeBytes(id_, SumSegmentBytes(segments_->live));
     SetSegments(recorded_segments_);
     return;
   }
   DropExpiredHistory();
-  if (idle_pass_count_ < kIdlePassCount) ++idle_pass_count_;
-  // The measurement follows the flush, which the previous pass has requested.
-  if (pass_count_ == kPeriodicPassCount) {
-    pass_count_ = 0;
-    is_periodic_measurement_due_ = true;
-  }
-  ++pass_count_;
+  compaction_.RecordMaintenancePass();
   // A full server gets no entries, so it does not learn of a shorter retention from them.
-  is_retention_check_due_ |= idle_pass_count_ == kIdlePassCount &&
-                             pass_count_ % kRetentionCheckPassCount == 0 &&
-                             scheduler_.extent_store().GetSpaceBudget().is_low;
+  if (compaction_.IsIdle() && compaction_.pass_count() % kRetentionCheckPassCount == 0 &&
+      scheduler_.extent_store().GetSpaceBudget().is_low) {
+    retention_.RequestConfirmation();
+  }
   if (!is_flushing() &&
       (has_unrecorded_changes_ || is_memtable_full_ || MayMemtableSupersedeMuch())) {
     scheduler_.RequestCheckpointSoon(id_);

@@ -5,7 +5,9 @@
 #include <optional>
 #include <vector>
 
+#include "storage/history_retention.h"
 #include "storage/maintenance/compaction_job.h"
+#include "storage/maintenance/compaction_state.h"
 #include "storage/maintenance/flush_job.h"
 #include "storage/maintenance/scan_preparer.h"
 #include "storage/memtable/memtable.h"
@@ -25,16 +27,18 @@ class SegmentedStore final : public TabletStore {
 
   void AccountStagedRows() override;
   void SetSchema(schema::SchemaRef schema) override;
-  void SetHistoryRetention(Duration retention) override { options_.history_retention = retention; }
+  void SetHistoryRetention(Duration retention) override { retention_.SetDuration(retention); }
   bool NeedsRetentionCheck() const override;
-  void ConfirmHistoryRetention(Duration retention, Timestamp time) override;
+  void ConfirmHistoryRetention(Duration retention, Timestamp time) override {
+    retention_.ConfirmDuration(retention, time);
+  }
   const schema::SchemaRef& GetSchema() const override { return schema_; }
   void ClearCorruption() override { is_corrupt_ = false; }
   RowPresence LookUpInMemory(std::string_view key, std::string* value) override;
   TabletView CreateLookupView() override;
   absl::StatusOr<TabletView> CreateScanView(Timestamp timestamp) override;
   void SetScansExpected(bool are_scans_expected) override;
-  Timestamp GetHistoryFloor() const override { return history_floor_; }
+  Timestamp GetHistoryFloor() const override { return retention_.floor(); }
   void CreateSnapshot(SnapshotCallback on_done) override;
   ReconstructionTask PrepareReconstruction(std::vector<StoreSnapshot> snapshots) override;
   void PrefetchState() const override;
@@ -60,7 +64,7 @@ class SegmentedStore final : public TabletStore {
 
   // Returns nullopt if there is nothing to compact, or if a compaction is running.
   std::optional<CompactionTask> StartCompaction(const SpaceBudget& budget);
-  void AbandonCompaction();
+  void AbandonCompaction() { compaction_.AbandonJob(); }
   void CompleteMeasurement(std::span<const SegmentRef> segments,
                            std::span<const SegmentGarbage> garbage);
   void CompleteCompaction(const CompactionPlan& plan, std::span<const SegmentRef> merge_outputs,
@@ -79,13 +83,11 @@ class SegmentedStore final : public TabletStore {
   void CountUnpreparedSegments(std::span<const SegmentRef> segments);
   void UpdatePreparationUrgency();
   bool KeepsHistoryTombstones() const;
-  // No scan needs the versions that ended at or before it.
-  Timestamp ComputeExpiryTimestamp() const;
-  Timestamp ComputeHistoryFloor() const;
-  void RaiseHistoryFloor() { history_floor_ = ComputeHistoryFloor(); }
+  HistoryRetention::Times GetRetentionTimes() const;
+  Timestamp GetOldestPin() const;
+  void RaiseHistoryFloor() { retention_.RaiseFloor(GetRetentionTimes(), GetOldestPin()); }
   CompactionContext MakeCompactionContext(const SpaceBudget& budget) const;
-  bool IsMeasurementDue(const CompactionContext& context) const;
-  CompactionTask StartMeasurement(Timestamp history_floor);
+  CompactionTask MakeMeasurementTask(Timestamp history_floor);
   bool MayMemtableSupersedeMuch() const;
   void DropExpiredHistory();
   void DeliverSnapshot(SnapshotCallback on_done);
@@ -96,7 +98,7 @@ class SegmentedStore final : public TabletStore {
   StoreScheduler& scheduler_;
   TabletStoreListener& listener_;
   const uint64_t id_;
-  TabletStoreOptions options_;
+  const TableId table_id_;
   schema::SchemaRef schema_;
   // As of the latest CreateSnapshot(). Compactions write in it, so that no snapshot has a segment
   // that lacks a column of the schema that its owner stored with it.
@@ -117,24 +119,15 @@ class SegmentedStore final : public TabletStore {
   Timestamp last_timestamp_;
   Timestamp min_next_timestamp_;  // Above every timestamp in a view or a snapshot.
   Timestamp snapshot_timestamp_;  // last_timestamp_ at the latest CreateSnapshot().
-  Timestamp history_floor_;
-  Timestamp confirmed_expiry_timestamp_ = 0;
-  uint64_t extra_visit_count_ = 0;  // See IsMergeAmortized(). Since the last merge of all segments.
-  uint32_t idle_scan_count_ = 0;    // Since the last write.
+  HistoryRetention retention_;
+  CompactionState compaction_;
+  uint32_t idle_scan_count_ = 0;  // Since the last write.
   uint32_t flushing_count_ = 0;
   uint32_t staged_row_count_ = 0;
   uint32_t unprepared_row_count_ = 0;  // See ScanPreparer.
   uint32_t due_row_count_ = 0;
-  // Flushed since the last measurement of the garbage began.
-  uint32_t unmeasured_row_count_ = 0;
-  uint8_t idle_pass_count_ = 0;  // Maintenance passes since the last write, up to a limit.
-  uint8_t pass_count_ = 0;       // Since the last periodic flush.
   PreparationUrgency preparation_urgency_ = PreparationUrgency::kNone;
   bool are_scans_expected_ : 1 = true;
-  bool is_compacting_ : 1 = false;
-  bool is_periodic_measurement_due_ : 1 = false;
-  bool is_measurement_unused_ : 1 = false;  // No compaction has been planned since it began.
-  bool is_retention_check_due_ : 1 = false;
   bool is_corrupt_ : 1 = false;
   bool is_memtable_full_ : 1 = false;
   bool has_unrecorded_changes_ : 1 = false;  // Other than writes, since the latest snapshot.

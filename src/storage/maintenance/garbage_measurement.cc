@@ -16,7 +16,8 @@ constexpr double kSampledBlockCount = 64;
 // Totals of the sampled blocks of one segment.
 struct Sample {
   void AddBlock(const TabletContents& contents, const SegmentIndex& index, const BlockEntry& block,
-                const BlockDirectory& directory, const BlockMarks* marks, Timestamp history_floor) {
+                const BlockDirectory& directory, const DeleteVector* marks,
+                Timestamp history_floor) {
     const double lookup_bytes = block.fingerprints.size + block.filter.size;
     std::vector<double> row_bytes(block.row_count, lookup_bytes / block.row_count);
     row_count += block.row_count;

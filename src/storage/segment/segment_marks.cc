@@ -76,10 +76,10 @@ struct MarkFinder::BlockProbe {
   bool has_fingerprints = false;
   SegmentReader::PageRef keys;
   KeyBounds bounds;  // Set before AddNewerRows().
-  BlockMarks added;
+  DeleteVector added;
 };
 
-void BlockMarks::MaskRows(Timestamp timestamp, uint8_t* mask) const {
+void DeleteVector::MaskRows(Timestamp timestamp, uint8_t* mask) const {
   const uint16_t* marked_rows = rows.data();
   const size_t count = rows.size();
   if (timestamp >= max_end) {
@@ -91,14 +91,14 @@ void BlockMarks::MaskRows(Timestamp timestamp, uint8_t* mask) const {
   }
 }
 
-size_t BlockMarks::CountRows(Timestamp timestamp) const {
+size_t DeleteVector::CountRows(Timestamp timestamp) const {
   if (timestamp >= max_end) return rows.size();
   return std::ranges::count_if(ends, [=](Timestamp end) { return end <= timestamp; });
 }
 
-absl::StatusOr<std::shared_ptr<const BlockMarks>> MarkFinder::GetMarks(size_t segment_index,
-                                                                       const BlockEntry& block,
-                                                                       Timestamp timestamp) {
+absl::StatusOr<std::shared_ptr<const DeleteVector>> MarkFinder::GetMarks(size_t segment_index,
+                                                                         const BlockEntry& block,
+                                                                         Timestamp timestamp) {
   SegmentReader& reader = live_readers_[segment_index];
   const Timestamp segment_timestamp = reader.segment().summary.max_timestamp;
   if (timestamp <= segment_timestamp) return nullptr;
@@ -106,7 +106,7 @@ absl::StatusOr<std::shared_ptr<const BlockMarks>> MarkFinder::GetMarks(size_t se
 
   Cache& cache = contents_.resources->caches.metadata;
   const CacheKey key = reader.cache_keys().GetMarksKey(block);
-  std::shared_ptr<const BlockMarks> known = cache.Find<BlockMarks>(key, &block.marks_hint);
+  std::shared_ptr<const DeleteVector> known = cache.Find<DeleteVector>(key, &block.marks_hint);
   const Timestamp complete_through = known ? known->GetCompleteThrough() : segment_timestamp;
   if (complete_through >= timestamp) return known;
 
@@ -122,10 +122,10 @@ absl::StatusOr<std::shared_ptr<const BlockMarks>> MarkFinder::GetMarks(size_t se
     return known;
   }
 
-  BlockMarks marks{.complete_through = contents_.last_timestamp};
+  DeleteVector marks{.complete_through = contents_.last_timestamp};
   marks.rows.Reserve(probe.known_rows.size() + probe.added.rows.size());
   marks.ends.Reserve(probe.known_rows.size() + probe.added.rows.size());
-  for (const BlockMarks* part : {known.get(), &std::as_const(probe.added)}) {
+  for (const DeleteVector* part : {known.get(), &std::as_const(probe.added)}) {
     if (part == nullptr || part->rows.empty()) continue;
     marks.rows.AppendAll(part->rows);
     marks.ends.AppendAll(part->ends);

@@ -20,7 +20,7 @@
 
 namespace nyala::storage {
 
-struct BlockMarks {
+struct DeleteVector {
   // Clears the byte of `mask` of each row that is superseded at `timestamp`.
   void MaskRows(Timestamp timestamp, uint8_t* mask) const;
 
@@ -47,9 +47,9 @@ class MarkFinder {
 
   // Returns marks that are complete through `timestamp`, which is at most
   // contents.last_timestamp, or null if nothing is newer than the segment.
-  absl::StatusOr<std::shared_ptr<const BlockMarks>> GetMarks(size_t segment_index,
-                                                             const BlockEntry& block,
-                                                             Timestamp timestamp);
+  absl::StatusOr<std::shared_ptr<const DeleteVector>> GetMarks(size_t segment_index,
+                                                               const BlockEntry& block,
+                                                               Timestamp timestamp);
 
  private:
   struct BlockProbe;
