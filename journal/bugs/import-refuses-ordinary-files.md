@@ -32,7 +32,8 @@ made only for a file with a candidate that the layout does not confirm. This is 
 
 **Review.** A model that wrote none of this code removed a regression: a subtotal that did not add up, as in a filtered sheet, was stored
 without an error. `Dim Sum,12,` and such a `Food Sum,12,` differ only in the label, so no rule about layout or arithmetic can store one
-and reject the other. The layout test therefore applies to all labels again, and `Dim Sum` is exempt by name. The arithmetic and the name
+and reject the other. The layout test therefore applies to all labels again. An exemption of `Dim Sum` by name (16b96ac2) was removed, because it fixed one
+example and no kind of file. That row is rejected with a message that names the option. The arithmetic and the name
 of the group above only add rejections. **Cost:** `Colgate Total,4,` needs `--total-rows keep`, as in 0.4.0.
 
 ## Cells with line breaks

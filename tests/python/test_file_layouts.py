@@ -155,9 +155,9 @@ def test_total_label_in_a_text_column(tmp_path, text, expected_positions):
 @pytest.mark.parametrize(
     ("lines", "expected_positions"),
     [
-        (["Noodles;8.5;1", "Dim Sum;12;", "Rice;3;"], []),
-        (["Noodles;8.5;1", "Dim Sum;12;1"], []),
-        (["Soup;5;0", "Rice;4;0", "Tea;8;0", "Dim Sum;12;0"], []),
+        (["Noodles;8.5;1", "Dim Sum;12;", "Rice;3;"], [3]),
+        (["Noodles;8.5;1", "Dim Sum;12;2", "Rice;3;1"], []),
+        (["Soup;5;0", "Rice;4;0", "Tea;8;0", "Dim Sum;12;0"], [5]),
         (["Colgate;3;1", "Colgate Total;4;", "Batting Average;9;"], [3, 4]),
         (["Soap;3;1", "Colgate Total;4;2", "Batting Average;9;5", "Tea;1;1"], []),
         (["Noodles;8.5;1", "Food Sum;12;", "Rice;3;"], [3]),

@@ -24,8 +24,6 @@ TOTAL_WORDS = (
 # Also "Total:" and "Total (3 rows)".
 GENERIC_LABEL = rf"(?:(?:grand|sub|sous|overall|total|sum) )?(?:{TOTAL_WORDS})(?: ?\(.*\))? ?:?"
 CANDIDATE_LABEL = f"(?:.* )?{GENERIC_LABEL}"
-# Its last word is a homograph of a total word. Only the label tells such a row from a subtotal.
-DATA_LABEL = re.compile(r"\bdim sum(?: ?\(.*\))?$", re.IGNORECASE)
 # With any currency, sign and separators. A date matches too.
 NUMERIC_CELL = re.compile(r"(?:[A-Z]{3}|kr)?\W*\d[\W\d]*(?:E[+-]\d+|[A-Z]{3}|kr)?")
 # A spreadsheet saves rounded numbers, but adds the exact ones.
@@ -45,7 +43,7 @@ def find_candidates(batch: pa.RecordBatch) -> dict[int, str]:
     labels_by_index = {}
     for index in list_true_indexes(match_texts(_select_first_cells(batch), CANDIDATE_LABEL)):
         label, *values = filter(None, _get_cells(batch, index))
-        if values and all(map(NUMERIC_CELL.fullmatch, values)) and not DATA_LABEL.search(label):
+        if values and all(map(NUMERIC_CELL.fullmatch, values)):
             labels_by_index[index] = label
     return labels_by_index
 
