@@ -16,12 +16,14 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [The cluster check at 2 million tablets](decisions/cluster-check.md)
 - [Compaction is paced by the flush rate](decisions/compaction-pacing.md)
 - [Size tiers, a garbage estimate, and history that is never merged with live rows](decisions/compaction-policy.md)
+- [Concurrent CI](decisions/concurrent-ci.md)
 - [The cost of the correctness fixes](decisions/cost-of-correctness-fixes.md)
 - [DDL that cannot take the cluster down](decisions/ddl-limits.md)
 - [The stages of a DDL operation](decisions/ddl-stages.md)
 - [A delay-based window for copies and scans](decisions/delay-window.md)
 - [Pacing background disk transfers](decisions/disk-pacing.md)
 - [Disk space](decisions/disk-space.md)
+- [Measurements of releases 0.2.0 to 0.4.0](decisions/earlier-measurements.md)
 - [The descriptor table is sized at the start](decisions/event-loop-stalls.md)
 - [Serving before the term's first entry commits](decisions/failover-steps.md)
 - [Failure detection and elections without per-group heartbeats](decisions/failure-detection.md)
@@ -88,6 +90,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A dying server closes its sockets before its memory is freed](decisions/socket-closure-at-death.md)
 - [The fixed cost of a SQL statement](decisions/sql-fixed-cost.md)
 - [Keeping leaderships where they are on noisy and saturated machines](decisions/stability-at-scale.md)
+- [Measuring the steady state](decisions/steady-state-benchmarks.md)
 - [The late write of a superseded Flink or Spark attempt overwrote newer rows](decisions/superseded-attempts.md)
 - [What grows in 15 minutes of ingest](decisions/sustained-ingest.md)
 - [Creating 2,000,000 tablets](decisions/tablet-creation.md)
@@ -100,7 +103,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 
 ## Bugs
 
-- [A replica with an unreadable checkpoint does not vote (open)](bugs/absent-replica-does-not-vote.md)
+- [A replica with an unreadable checkpoint did not vote](bugs/absent-replica-does-not-vote.md)
 - [A refusal's advice removed the only replica of rebuilt tablets](bugs/advice-loses-rebuilt-tablets.md)
 - [An alteration expired a snapshot within `history_retention`](bugs/alteration-expires-valid-snapshot.md)
 - [An alteration skipped a tablet that a repeated recovery then rebuilt](bugs/alteration-skips-recoverable-tablet.md)
@@ -149,7 +152,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Documented forms were refused, or not pushed down](bugs/documented-filters-refused.md)
 - [Month-first dates with dots were stored with day and month exchanged](bugs/dotted-month-first-dates-swapped.md)
 - [Any stopped server made short rolling ranges reject current rows](bugs/down-server-delays-rolling-ranges.md)
-- [A server that is down while the masters are replaced keeps them as witnesses (open)](bugs/down-server-keeps-removed-witnesses.md)
+- [A server that is down while the masters are replaced keeps them as witnesses](bugs/down-server-keeps-removed-witnesses.md)
 - [A drain released a disk with the only replicas of an omitted range](bugs/drain-ignores-omitted-replicas.md)
 - [A drain reported success while the server held replicas](bugs/drain-succeeds-after-address-change.md)
 - [Retired servers stopped the expiry of ranges](bugs/drained-servers-stop-range-expiry.md)
@@ -158,7 +161,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A server whose reserve had run out could not be started](bugs/exhausted-reserve-blocks-start.md)
 - [One unavailable tablet stopped the rolling ranges](bugs/expired-range-stops-rolling.md)
 - [A server whose flushes failed blocked its tablets](bugs/failing-flush-blocks-writes.md)
-- [Simulator seeds that still fail](bugs/failing-simulator-seeds.md)
+- [Seven failing seeds of the simulator](bugs/failing-simulator-seeds.md)
 - [The files of one import disagreed silently](bugs/files-disagree-silently.md)
 - [Finalization relied on old heartbeats, and returned before the servers stored the level](bugs/finalization-is-not-a-barrier.md)
 - [The first hash bucket never freed deleted rows](bugs/first-hash-bucket-keeps-garbage.md)
