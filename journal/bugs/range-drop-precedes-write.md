@@ -47,3 +47,7 @@ both go on. Once `DropConfirmer` has observed every tablet of the table, a catal
 rolling table. A drop is thus ordered after a write to another table by the clocks, as a delete of a row is.
 
 **Test.** `ReplicatedRangeDropTest.DropFollowsAnEarlierWriteToIsolatedServersWithAWrongEstimate`.
+
+**Recovery of the masters.** A model that reviewed this change found that a recovery appended confirmed records for the gaps between
+the ranges. `DropConfirmer` reads only the last record, so an earlier provisional one stayed so, and the scans failed forever. Those
+records are now provisional too. `CatalogReconciliationTest.ProvisionalDropStaysConfirmableAfterGapsAreRecorded` covers it.

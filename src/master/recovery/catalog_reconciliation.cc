@@ -290,11 +290,15 @@ class Reconciler {
 
   // A range that was added and dropped after the copy may have been in any gap between the ranges.
   void RecordGapsAsDropped(proto::TableInfo& info) const {
+    // See Table::HasProvisionalDrop(), which reads only the last record.
+    const bool is_provisional =
+        std::ranges::any_of(info.dropped_ranges(), &proto::TableInfo::DroppedRange::is_provisional);
     const auto record_gap = [&](const std::string& lower, const std::string& upper) {
       proto::TableInfo::DroppedRange& record = *info.add_dropped_ranges();
       record.mutable_range()->set_lower(lower);
       record.mutable_range()->set_upper(upper);
       record.set_timestamp(timestamp_);
+      record.set_is_provisional(is_provisional);
     };
     std::string gap_start;
     for (const proto::KeyRange& range : info.ranges()) {

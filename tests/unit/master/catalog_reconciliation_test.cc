@@ -170,6 +170,18 @@ TEST_F(CatalogReconciliationTest, CopyFromBeforeDropsWereRecordedMayLackARangeIn
   EXPECT_EQ(result_.GetTable(TableId(1)).info.dropped_ranges_size(), 2);
 }
 
+TEST_F(CatalogReconciliationTest, ProvisionalDropStaysConfirmableAfterGapsAreRecorded) {
+  proto::CatalogSnapshot snapshot;
+  ASSERT_TRUE(snapshot.ParseFromString(copy_.catalog.EncodeSnapshot()));
+  auto& record = *snapshot.mutable_tables(0)->mutable_info()->add_dropped_ranges();
+  *record.mutable_range() = MakeTimeRange(10, 20);
+  record.set_is_provisional(true);
+  ASSERT_EQ(copy_.catalog.RestoreSnapshot(snapshot.SerializeAsString()), absl::OkStatus());
+  Reconcile({});
+  ASSERT_EQ(result_.GetTable(TableId(1)).info.dropped_ranges_size(), 3);
+  EXPECT_TRUE(result_.GetTable(TableId(1)).HasProvisionalDrop());
+}
+
 TEST_F(CatalogReconciliationTest, RangeThatAnEarlierReleaseOmittedIsNeitherAdoptedNorDeleted) {
   proto::CatalogSnapshot snapshot;
   ASSERT_TRUE(snapshot.ParseFromString(copy_.catalog.EncodeSnapshot()));
