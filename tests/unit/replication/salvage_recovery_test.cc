@@ -499,5 +499,87 @@ TEST_F(SalvageRecoveryTest, FinalizationRaisesTheFormatVersion) {
   EXPECT_EQ(read_version(kFencingFeatureLevel), 3);
 }
 
+// The replica of server 0 has an unreadable checkpoint.
+class AbsentVoterTest : public SalvageRecoveryTest {
+ protected:
+  void StartWithAbsentReplica() {
+    AppendCommands(1);
+    StoreCheckpoints();
+    StoreCompactedCheckpoints();
+    for (const size_t server : {0, 1, 2}) cluster_.GetNode(server).Crash(CrashKind::kKill);
+    FailReads(0, "01.wal", ReadFirstLog(0).rfind(commands_[0]), commands_[0].size());
+    cluster_.GetNode(0).Start();
+    cluster_.world().RunFor(10s);
+    ASSERT_TRUE(cluster_.GetHost(0).IsActive());
+    ASSERT_EQ(cluster_.GetHost(0).FindReplica(kTablet), nullptr);
+  }
+
+  void CommitWithoutServer1() {
+    cluster_.GetNode(2).Start();
+    cluster_.world().RunFor(20s);
+    ASSERT_TRUE(cluster_.FindLeader(kTablet));
+    AppendCommands(1);
+    for (const size_t server : {0, 2}) cluster_.GetNode(server).Crash(CrashKind::kKill);
+  }
+
+  void ExpectNoLeaderWithoutServer2() {
+    for (const size_t server : {0, 1}) cluster_.GetNode(server).Start();
+    cluster_.world().RunFor(60s);
+    EXPECT_FALSE(GetReplica(cluster_, 1).group().is_leader());
+  }
+};
+
+TEST_F(AbsentVoterTest, RollbackToTheAbsentStateElectsNoStaleReplica) {
+  ASSERT_NO_FATAL_FAILURE(StartWithAbsentReplica());
+  const DiskImage image = cluster_.GetNode(0).disk().SaveImage();
+  ASSERT_NO_FATAL_FAILURE(CommitWithoutServer1());
+  cluster_.GetNode(0).disk().RestoreImage(image);
+  ExpectNoLeaderWithoutServer2();
+  EXPECT_NE(cluster_.GetHost(0).GetServerId(), server_ids_[0]);
+}
+
+TEST_F(AbsentVoterTest, SecondLossOfTheCheckpointElectsNoStaleReplica) {
+  ASSERT_NO_FATAL_FAILURE(StartWithAbsentReplica());
+  ASSERT_NO_FATAL_FAILURE(CommitWithoutServer1());
+  EndReadErrors();
+  DiskImage image = cluster_.GetNode(0).disk().SaveImage();
+  for (auto& [path, bytes] : image.files) {
+    const size_t position = bytes.rfind(commands_[0]);
+    if (!path.starts_with("/data/current/log/") || position == std::string::npos) continue;
+    bytes.replace(position, commands_[0].size(), commands_[0].size(), 'x');
+  }
+  cluster_.GetNode(0).disk().RestoreImage(image);
+  ExpectNoLeaderWithoutServer2();
+  ASSERT_EQ(cluster_.GetHost(0).GetServerId(), server_ids_[0]);
+  ASSERT_EQ(cluster_.GetHost(0).FindReplica(kTablet), nullptr);
+  cluster_.GetNode(2).Start();
+  ASSERT_TRUE(WaitForConvergence(cluster_));
+  EXPECT_TRUE(cluster_.FindList(1, kTablet)->commands() == commands_);
+}
+
+TEST_F(AbsentVoterTest, ReplacedAbsentReplicaElectsNoOtherReplacedReplica) {
+  ASSERT_NO_FATAL_FAILURE(StartWithAbsentReplica());
+  cluster_.GetNode(0).Crash(CrashKind::kKill);
+  for (const size_t server : {1, 2}) cluster_.GetNode(server).Start();
+  cluster_.world().RunFor(20s);
+  ASSERT_EQ(cluster_.ReplaceReplica(kTablet, server_ids_[0], 3), absl::OkStatus());
+  cluster_.world().RunFor(20s);
+  cluster_.GetNode(1).Crash(CrashKind::kKill);
+  cluster_.world().RunFor(20s);
+  ASSERT_EQ(cluster_.ReplaceReplica(kTablet, server_ids_[1], 4), absl::OkStatus());
+  cluster_.world().RunFor(20s);
+  AppendCommands(1);
+  cluster_.GetNode(2).Crash(CrashKind::kKill);
+  for (const size_t server : {0, 1}) cluster_.GetNode(server).Start();
+  cluster_.world().RunFor(60s);
+  EXPECT_EQ(cluster_.GetCounter("absent_replica_votes_total"), 0);
+  EXPECT_EQ(cluster_.GetHost(0).FindReplica(kTablet), nullptr);
+  ASSERT_EQ(cluster_.ReplaceReplica(kTablet, server_ids_[2], 0), absl::OkStatus());
+  cluster_.world().RunFor(20s);
+  cluster_.GetNode(2).Start();
+  ASSERT_TRUE(WaitForConvergence(cluster_));
+  EXPECT_TRUE(cluster_.FindList(0, kTablet)->commands() == commands_);
+}
+
 }  // namespace
 }  // namespace nyala::replication
