@@ -32,7 +32,7 @@ ScanTokens MakeScanTokens(ClusterId cluster_id, const ScanOptions& options, Scan
                   .ignores_column_names = options.ignores_column_names};
   ScanTokens result{.timestamp = plan.timestamp, .columns = std::move(plan.columns)};
   for (size_t index = 0; index < plan.tablets.size(); ++index) {
-    token.partition = plan.tablets.GetPartition(index);
+    token.partition = plan.tablets.GetBounds(index).partition;
     result.tokens.push_back(token.Encode());
     result.tablet_ids.push_back(plan.tablets.GetTabletId(index).value());
   }

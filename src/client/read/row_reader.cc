@@ -71,7 +71,8 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     AssignBuckets();
     const std::string* lowest_missing_key = nullptr;
     for (const Key& key : keys_) {
-      if (key.has_no_range || table_.FindTablet(key.partition_key) != nullptr) continue;
+      if (key.has_no_range || table_.FindTablet(key.partition_key, key.encoded) != nullptr)
+        continue;
       if (lowest_missing_key == nullptr || key.partition_key < *lowest_missing_key) {
         lowest_missing_key = &key.partition_key;
       }
@@ -99,7 +100,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     for (size_t index = 0; index < keys_.size(); ++index) {
       const Key& key = keys_[index];
       if (key.has_no_range) continue;
-      const TabletRef& tablet = *table_.FindTablet(key.partition_key);
+      const TabletRef& tablet = *table_.FindTablet(key.partition_key, key.encoded);
       Call*& call = open_calls[tablet->id];
       if (call == nullptr || call->key_indexes.size() >= context_.options().max_read_key_count) {
         call = calls_.emplace_back(std::make_shared<Call>(*this, tablet, calls_.size())).get();

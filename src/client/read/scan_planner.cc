@@ -12,7 +12,6 @@ namespace nyala::client {
 namespace {
 
 using schema::KeyRange;
-using schema::PartitionSchema;
 
 // Bounds the responses that wait in the sockets.
 constexpr size_t kMaxBulkRequestCount = 1024;
@@ -20,15 +19,6 @@ constexpr size_t kMaxBulkRequestCount = 1024;
 bool RangesOverlap(const KeyRange& left, const KeyRange& right) {
   return (left.upper.empty() || right.lower < left.upper) &&
          (right.upper.empty() || left.lower < right.upper);
-}
-
-// The buckets from the first to before the second overlap `partition_keys`.
-std::pair<uint32_t, uint32_t> GetBucketInterval(const KeyRange& partition_keys) {
-  const std::string& upper = partition_keys.upper;
-  const bool ends_inside_bucket = upper.size() > schema::kBucketBytes;
-  return {PartitionSchema::GetBucket(partition_keys.lower),
-          upper.empty() ? UINT32_MAX
-                        : PartitionSchema::GetBucket(upper) + (ends_inside_bucket ? 1 : 0)};
 }
 
 // Its timer owns it. Whatever shows the cache to be stale starts a new round.
@@ -40,6 +30,7 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
         context_(services.context),
         table_(table),
         query_(std::move(query)),
+        bounds_{.partition = query_.token ? query_.token->partition : KeyRange()},
         deadline_(deadline),
         on_done_(std::move(on_done)) {}
 
@@ -188,10 +179,8 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
   }
 
   bool MayMatchRange(const KeyRange& range) const {
-    if (!pruner_->MayMatchRange(range)) return false;
-    if (!query_.token) return true;
-    const KeyRange& partition = query_.token->partition;
-    return RangesOverlap(range, PartitionSchema::GetRange(partition.lower, partition.upper));
+    return pruner_->MayMatchRange(range) &&
+           (!query_.token || RangesOverlap(range, bounds_.GetRange()));
   }
 
   // Returns a partition key whose tablet is needed but not cached. The search resumes at the range
@@ -199,25 +188,17 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
   std::optional<std::string> CollectTablets() {
     const std::vector<KeyRange>& ranges = plan_.table->ranges;
     const size_t first_index = std::exchange(resumed_range_index_, 0);
-    const auto [first_bucket, end_bucket] =
-        GetBucketInterval(query_.token ? query_.token->partition : KeyRange());
     plan_.tablets = ScanTablets(context_.options().scan_window_tablet_count);
     for (size_t index = first_index; index < ranges.size(); ++index) {
       const KeyRange& range = ranges[index];
       if (!MayMatchRange(range)) continue;
-      const uint32_t bucket_count = plan_.table->bucket_layout.GetBucketCount(range.lower);
-      // A cached range with other bounds or buckets was dropped.
-      const RangeLocationsRef* cached = table_.FindRange(range.lower);
-      const bool is_cached = cached != nullptr && (*cached)->range() == range &&
-                             (*cached)->bucket_count() == bucket_count;
-      for (uint32_t bucket = first_bucket; bucket < std::min(end_bucket, bucket_count); ++bucket) {
-        if (!pruner_->MayMatchBucket(bucket, bucket_count)) continue;
-        if (!is_cached || !(*cached)->IsUsable(bucket)) {
-          resumed_range_index_ = index;
-          return schema::MakePartition(bucket, range).lower;
-        }
-        plan_.tablets.AddTablet(*cached, bucket);
+      const OverlappingTablets tablets = table_.ListOverlappingTablets(range, bounds_, *pruner_);
+      if (tablets.missing_partition_key) {
+        resumed_range_index_ = index;
+        return tablets.missing_partition_key;
       }
+      for (const TabletHandle handle : tablets.handles)
+        plan_.tablets.AddTablet(tablets.range, handle);
     }
     if (first_index == 0) return std::nullopt;
     return CollectTablets();
@@ -294,8 +275,8 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
   TabletRef FindAnyTablet() {
     if (!plan_.tablets.empty()) return plan_.tablets.GetTablet(0);
     if (plan_.table->ranges.empty()) return nullptr;
-    const TabletRef* tablet =
-        table_.FindTablet(schema::MakePartition(0, plan_.table->ranges.back()).lower);
+    const TabletRef* tablet = table_.FindTablet(
+        schema::MakePartition(0, plan_.table->ranges.back()).lower, /*primary_key=*/"");
     return tablet != nullptr ? *tablet : nullptr;
   }
 
@@ -429,6 +410,7 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
   CoreContext& context_;
   CachedTable& table_;
   ScanQuery query_;
+  const schema::TabletBounds bounds_;  // The scan reads only the tablets that overlap them.
   const MonotonicTime deadline_;
   ResultCallback<ScanPlan> on_done_;
   TaskScheduler::TimerKey timer_;

@@ -2,15 +2,13 @@
 
 #include <numeric>
 
-#include "schema/partition_schema.h"
-
 namespace nyala::client {
 
-void ScanTablets::AddTablet(const RangeLocationsRef& range, uint32_t bucket) {
+void ScanTablets::AddTablet(const RangeLocationsRef& range, TabletHandle handle) {
   if (ranges_.empty() || ranges_.back().locations != range) {
     ranges_.push_back({range, range->generation()});
   }
-  slots_.push_back({static_cast<uint32_t>(ranges_.size() - 1), bucket});
+  slots_.push_back({static_cast<uint32_t>(ranges_.size() - 1), handle});
 }
 
 TabletRef ScanTablets::GetTablet(size_t index) {
@@ -19,7 +17,7 @@ TabletRef ScanTablets::GetTablet(size_t index) {
     for (const Range& range : ranges_) range.locations->PackIdleTablets();
   }
   const Range& range = ranges_[slots_[index].range_index];
-  TabletRef tablet = range.locations->GetTablet(slots_[index].bucket);
+  TabletRef tablet = range.locations->GetTablet(slots_[index].handle);
   if (range.generation != range.locations->generation()) {
     tablet = std::make_shared<Tablet>(*tablet);
     tablet->is_dropped = true;
@@ -29,19 +27,18 @@ TabletRef ScanTablets::GetTablet(size_t index) {
 
 Server* ScanTablets::FindHealthyLeader(size_t index) const {
   const auto& [locations, generation] = ranges_[slots_[index].range_index];
-  const uint32_t bucket = slots_[index].bucket;
-  if (generation != locations->generation() || !locations->IsUsable(bucket)) return nullptr;
-  Server* leader = locations->GetLeader(bucket);
+  const TabletHandle handle = slots_[index].handle;
+  if (generation != locations->generation() || locations->IsDropped(handle)) return nullptr;
+  Server* leader = locations->GetLeader(handle);
   return IsHealthy(leader) ? leader : nullptr;
 }
 
 TabletId ScanTablets::GetTabletId(size_t index) const {
-  return ranges_[slots_[index].range_index].locations->GetTabletId(slots_[index].bucket);
+  return ranges_[slots_[index].range_index].locations->GetTabletId(slots_[index].handle);
 }
 
-schema::KeyRange ScanTablets::GetPartition(size_t index) const {
-  const Slot slot = slots_[index];
-  return schema::MakePartition(slot.bucket, ranges_[slot.range_index].locations->range());
+schema::TabletBounds ScanTablets::GetBounds(size_t index) const {
+  return ranges_[slots_[index].range_index].locations->GetBounds(slots_[index].handle);
 }
 
 size_t ScanTablets::GetIndexByLeader(size_t rank) const {
@@ -50,7 +47,7 @@ size_t ScanTablets::GetIndexByLeader(size_t rank) const {
   if (rank + 2 * kPrefetchDistance < size()) {
     __builtin_prefetch(&slots_[indexes_by_leader_[rank + 2 * kPrefetchDistance]]);
     const Slot slot = slots_[indexes_by_leader_[rank + kPrefetchDistance]];
-    ranges_[slot.range_index].locations->PrefetchLocation(slot.bucket);
+    ranges_[slot.range_index].locations->PrefetchLocation(slot.handle);
   }
   return indexes_by_leader_[rank];
 }
@@ -59,7 +56,7 @@ size_t ScanTablets::GetIndexByLeader(size_t rank) const {
 void ScanTablets::GroupByLeader() {
   if (!ExceedsWindow()) return;
   const auto get_leader_number = [&](Slot slot) {
-    return ranges_[slot.range_index].locations->GetLeaderNumber(slot.bucket);
+    return ranges_[slot.range_index].locations->GetLeaderNumber(slot.handle);
   };
   std::vector<uint32_t> offsets;
   for (const Slot slot : slots_) {

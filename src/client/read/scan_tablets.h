@@ -14,7 +14,7 @@ class ScanTablets {
   // A scan of more than `window_size` tablets keeps at most twice as many of them unpacked.
   explicit ScanTablets(size_t window_size) : window_size_(window_size) {}
 
-  void AddTablet(const RangeLocationsRef& range, uint32_t bucket);
+  void AddTablet(const RangeLocationsRef& range, TabletHandle handle);
 
   size_t size() const { return slots_.size(); }
   bool empty() const { return slots_.empty(); }
@@ -27,7 +27,7 @@ class ScanTablets {
   // The result is dropped if the tablet's range has been replaced since AddTablet().
   TabletRef GetTablet(size_t index);
   TabletId GetTabletId(size_t index) const;
-  schema::KeyRange GetPartition(size_t index) const;
+  schema::TabletBounds GetBounds(size_t index) const;
 
   // Makes GetIndexByLeader() list the tablets of each leader together. Does nothing unless
   // ExceedsWindow().
@@ -49,7 +49,7 @@ class ScanTablets {
 
   struct Slot {
     uint32_t range_index = 0;
-    uint32_t bucket = 0;
+    TabletHandle handle{};
   };
 
   size_t window_size_ = 0;

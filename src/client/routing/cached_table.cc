@@ -38,6 +38,15 @@ std::string_view GetRangeKey(std::string_view partition_key) {
   return partition_key.substr(std::min(partition_key.size(), schema::kBucketBytes));
 }
 
+// The buckets from the first to before the second overlap `partition_keys`.
+std::pair<uint32_t, uint32_t> GetBucketInterval(const schema::KeyRange& partition_keys) {
+  const std::string& upper = partition_keys.upper;
+  const bool ends_inside_bucket = upper.size() > schema::kBucketBytes;
+  return {schema::PartitionSchema::GetBucket(partition_keys.lower),
+          upper.empty() ? UINT32_MAX
+                        : schema::PartitionSchema::GetBucket(upper) + (ends_inside_bucket ? 1 : 0)};
+}
+
 bool IsSameRange(const RangeLocations& cached, const proto::KeyRange& listed) {
   return cached.range().lower == listed.lower() && cached.range().upper == listed.upper() &&
          cached.bucket_count() == listed.bucket_count();
@@ -100,7 +109,7 @@ void CachedTable::LookUpFutureRanges() {
     const RangeLocationsRef* cached = FindRange(range.lower);
     const uint32_t bucket_count = description_->bucket_layout.GetBucketCount(range.lower);
     for (uint32_t bucket = 0; bucket < bucket_count; ++bucket) {
-      if (cached != nullptr && (*cached)->IsListed(bucket)) continue;
+      if (cached != nullptr && (*cached)->IsPartitionListed(bucket)) continue;
       return LookUpTablets(schema::MakePartition(bucket, range).lower,
                            [this, old_generation = generation_](const auto& /*coverage*/) {
                              if (generation_ != old_generation) LookUpFutureRanges();
@@ -243,19 +252,50 @@ const RangeLocationsRef* CachedTable::FindRange(std::string_view range_key) cons
   return entry->locations->range().Contains(range_key) ? &entry->locations : nullptr;
 }
 
-const TabletRef* CachedTable::FindTablet(std::string_view partition_key) const {
+const TabletRef* CachedTable::FindTablet(std::string_view partition_key,
+                                         std::string_view primary_key) const {
   const RangeLocationsRef* range = FindRange(GetRangeKey(partition_key));
-  const uint32_t bucket = schema::PartitionSchema::GetBucket(partition_key);
-  return range != nullptr && (*range)->IsUsable(bucket) ? &(*range)->GetTablet(bucket) : nullptr;
+  if (range == nullptr) return nullptr;
+  return (*range)->FindTablet(schema::PartitionSchema::GetBucket(partition_key), primary_key);
 }
 
-bool CachedTable::IsListed(std::string_view partition_key) const {
+OverlappingTablets CachedTable::ListOverlappingTablets(
+    const schema::KeyRange& range, const schema::TabletBounds& bounds,
+    const schema::PartitionPruner& pruner) const {
+  OverlappingTablets tablets;
+  const uint32_t bucket_count = description_->bucket_layout.GetBucketCount(range.lower);
+  // A cached range with other bounds or buckets was dropped.
+  const RangeLocationsRef* cached = FindRange(range.lower);
+  if (cached != nullptr && (*cached)->range() == range &&
+      (*cached)->bucket_count() == bucket_count) {
+    tablets.range = *cached;
+  }
+  const auto [first_bucket, end_bucket] = GetBucketInterval(bounds.partition);
+  for (uint32_t bucket = first_bucket; bucket < std::min(end_bucket, bucket_count); ++bucket) {
+    if (!pruner.MayMatchBucket(bucket, bucket_count)) continue;
+    if (!tablets.range || !tablets.range->AppendPartitionTablets(bucket, tablets.handles)) {
+      tablets.missing_partition_key = schema::MakePartition(bucket, range).lower;
+      break;
+    }
+  }
+  return tablets;
+}
+
+bool CachedTable::IsPartitionUsable(std::string_view partition_key) const {
   const RangeLocationsRef* range = FindRange(GetRangeKey(partition_key));
-  return range != nullptr && (*range)->IsListed(schema::PartitionSchema::GetBucket(partition_key));
+  return range != nullptr &&
+         (*range)->IsPartitionUsable(schema::PartitionSchema::GetBucket(partition_key));
+}
+
+bool CachedTable::IsPartitionListed(std::string_view partition_key) const {
+  const RangeLocationsRef* range = FindRange(GetRangeKey(partition_key));
+  return range != nullptr &&
+         (*range)->IsPartitionListed(schema::PartitionSchema::GetBucket(partition_key));
 }
 
 bool CachedTable::IsAbsent(std::string_view partition_key, const LookupCoverage& coverage) const {
-  return coverage.is_confirmed && coverage.Contains(partition_key) && !IsListed(partition_key);
+  return coverage.is_confirmed && coverage.Contains(partition_key) &&
+         !IsPartitionListed(partition_key);
 }
 
 void CachedTable::MarkDropped(Tablet& tablet) {
@@ -264,13 +304,13 @@ void CachedTable::MarkDropped(Tablet& tablet) {
 }
 
 void CachedTable::ConfirmRange(const Tablet& tablet) {
-  if (const RangeLocationsRef* range = FindRange(GetRangeKey(tablet.partition.lower))) {
+  if (const RangeLocationsRef* range = FindRange(GetRangeKey(tablet.bounds.partition.lower))) {
     (*range)->confirmation_time = context_.scheduler().GetTime();
   }
 }
 
 bool CachedTable::IsRangeConfirmed(const Tablet& tablet) const {
-  const RangeLocationsRef* range = FindRange(GetRangeKey(tablet.partition.lower));
+  const RangeLocationsRef* range = FindRange(GetRangeKey(tablet.bounds.partition.lower));
   return range != nullptr &&
          context_.scheduler().GetTime() <
              (*range)->confirmation_time + context_.options().range_confirmation_lifetime;
@@ -323,7 +363,7 @@ void CachedTable::PrefetchTabletsFrom(std::string partition_key, Task on_done) {
 }
 
 void CachedTable::RefreshLocation(const Tablet& tablet) {
-  stale_partition_keys_.insert(tablet.partition.lower);
+  stale_partition_keys_.insert(tablet.bounds.partition.lower);
   if (std::exchange(is_refreshing_locations_, true)) return;
   const CoreOptions& options = context_.options();
   Random& random = context_.runtime().random;
@@ -397,7 +437,7 @@ void CachedTable::StartLookup() {
 // cached but failing, a key outside the known ranges, a new version, and whatever a follower left
 // open.
 bool CachedTable::MayAskFollower(std::string_view partition_key) const {
-  if (lookup_retry_.failure_count > 0 || IsListed(partition_key)) return false;
+  if (lookup_retry_.failure_count > 0 || IsPartitionListed(partition_key)) return false;
   if (absl::IsNotFound(master_status_)) return false;
   if (entries_.empty()) return true;
   const std::string_view range_key = GetRangeKey(partition_key);
@@ -412,7 +452,7 @@ void CachedTable::FinishLookup(std::vector<LookupWaiter> waiters,
                                bool has_cache_changed) {
   const std::string& first_key = waiters.front().partition_key;
   const bool is_resolved = result.ok() && result->is_confirmed &&
-                           (FindTablet(first_key) != nullptr || IsAbsent(first_key, *result));
+                           (IsPartitionUsable(first_key) || IsAbsent(first_key, *result));
   std::vector<LookupWaiter> later_waiters = std::exchange(lookup_waiters_, {});
   std::erase_if(waiters, [&](LookupWaiter& waiter) {
     if (!result.ok() || result->Contains(waiter.partition_key)) return false;
@@ -421,7 +461,7 @@ void CachedTable::FinishLookup(std::vector<LookupWaiter> waiters,
   });
   std::erase_if(later_waiters, [&](LookupWaiter& waiter) {
     if (result.ok() && result->Contains(waiter.partition_key) &&
-        FindTablet(waiter.partition_key) != nullptr) {
+        IsPartitionUsable(waiter.partition_key)) {
       return false;
     }
     lookup_waiters_.push_back(std::move(waiter));

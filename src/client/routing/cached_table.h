@@ -18,6 +18,7 @@
 #include "client/routing/tablet.h"
 #include "client/table_handle.h"
 #include "proto/master.pb.h"
+#include "schema/tablet_bounds.h"
 
 namespace nyala::client {
 
@@ -29,6 +30,13 @@ struct LookupCoverage {
   schema::KeyRange partition_keys;
   schema::KeyRange range_keys;  // Restricts `partition_keys` in each hash bucket.
   bool is_confirmed = false;
+};
+
+struct OverlappingTablets {
+  RangeLocationsRef range;
+  std::vector<TabletHandle> handles;  // Of `range`, ordered by partition and then by primary key.
+  // Of the first partition that needs a lookup. If it is set, `handles` is incomplete.
+  std::optional<std::string> missing_partition_key;
 };
 
 // At most one lookup and one refresh are in flight; requests that arrive meanwhile share the next.
@@ -69,7 +77,13 @@ class CachedTable {
   const schema::BucketLayout& bucket_layout() const { return bucket_layout_; }
 
   // Null if the tablet is not cached, or is dropped. Valid until the next call of any method.
-  const TabletRef* FindTablet(std::string_view partition_key) const;
+  const TabletRef* FindTablet(std::string_view partition_key, std::string_view primary_key) const;
+
+  // The tablets of `range` that overlap `bounds`, in the hash buckets that `pruner` allows. `range`
+  // must be one of description(), and overlap bounds.GetRange().
+  OverlappingTablets ListOverlappingTablets(const schema::KeyRange& range,
+                                            const schema::TabletBounds& bounds,
+                                            const schema::PartitionPruner& pruner) const;
 
   // Null unless a tablet of the range is cached. Valid until the cache changes.
   const RangeLocationsRef* FindRange(std::string_view range_key) const;
@@ -123,7 +137,8 @@ class CachedTable {
     ResultCallback<LookupCoverage> on_done;
   };
 
-  bool IsListed(std::string_view partition_key) const;
+  bool IsPartitionListed(std::string_view partition_key) const;
+  bool IsPartitionUsable(std::string_view partition_key) const;
   schema::KeyRange ChooseRangeKeys(std::string_view partition_key) const;
   void PrefetchTabletsFrom(std::string partition_key, Task on_done);
   void RemoveRanges(const schema::KeyRange& range_keys,

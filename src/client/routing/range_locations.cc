@@ -33,43 +33,48 @@ bool RangeLocations::PackLocation(uint64_t term, uint64_t configuration_index,
   return true;
 }
 
-uint32_t RangeLocations::GetLeaderNumber(uint32_t bucket) const {
-  return IsUnpacked(bucket) ? numbering_.GetNumber(GetUnpacked(bucket)->leader)
-                            : locations_[bucket].leader_number;
+schema::TabletBounds RangeLocations::GetBounds(TabletHandle handle) const {
+  return {.partition = schema::MakePartition(static_cast<uint32_t>(handle), range_)};
+}
+
+uint32_t RangeLocations::GetLeaderNumber(TabletHandle handle) const {
+  return IsUnpacked(handle) ? numbering_.GetNumber(GetUnpacked(handle)->leader)
+                            : GetLocation(handle).leader_number;
 }
 
 bool RangeLocations::ApplyLocation(const proto::GetLocationsResponse& response,
                                    const rpc::IndexedLocation& location,
                                    std::span<const uint32_t> server_numbers,
                                    const ServerDirectory& servers) {
+  const TabletHandle handle{location.bucket};
   PackedLocation& packed = locations_[location.bucket];
   const bool is_new = packed.tablet_id != TabletId(location.tablet_id);
   if (is_new) {
     if (packed.tablet_id) ++generation_;
-    if (IsUnpacked(location.bucket)) GetUnpacked(location.bucket)->is_dropped = true;
+    if (IsUnpacked(handle)) GetUnpacked(handle)->is_dropped = true;
     const uint32_t old_index = std::exchange(packed, {TabletId(location.tablet_id)}).unpacked_index;
     if (old_index != kNotUnpacked) RemoveUnpacked(old_index);
   }
   const auto get_number = [&](uint32_t index) { return server_numbers[index]; };
   // Only a Tablet merges a location with what is newer.
   const bool supersedes_cache =
-      !IsUnpacked(location.bucket) && location.configuration_index >= packed.configuration_index &&
+      !IsUnpacked(handle) && location.configuration_index >= packed.configuration_index &&
       location.term >= packed.term && (location.leader_index || packed.leader_number == 0);
   if (!supersedes_cache ||
       !PackLocation(location.term, location.configuration_index,
                     location.leader_index ? get_number(*location.leader_index) : 0,
                     location.voter_indexes, get_number, packed)) {
-    GetTablet(location.bucket)->ApplyLocation(rpc::ExpandLocation(response, location), servers);
+    GetTablet(handle)->ApplyLocation(rpc::ExpandLocation(response, location), servers);
   }
   return is_new;
 }
 
-void RangeLocations::UnpackTablet(uint32_t bucket) {
-  PackedLocation& packed = locations_[bucket];
+void RangeLocations::UnpackTablet(TabletHandle handle) {
+  PackedLocation& packed = locations_[static_cast<uint32_t>(handle)];
   packed.unpacked_index = static_cast<uint32_t>(tablets_.size());
   Tablet& tablet = *tablets_.emplace_back(std::make_shared<Tablet>());
   tablet.id = packed.tablet_id;
-  tablet.partition = schema::MakePartition(bucket, range_);
+  tablet.bounds = GetBounds(handle);
   tablet.term = packed.term;
   tablet.configuration_index = packed.configuration_index;
   tablet.leader = numbering_.GetServer(packed.leader_number);
@@ -80,7 +85,7 @@ void RangeLocations::UnpackTablet(uint32_t bucket) {
 }
 
 RangeLocations::PackedLocation& RangeLocations::GetLocation(const Tablet& tablet) {
-  return locations_[schema::PartitionSchema::GetBucket(tablet.partition.lower)];
+  return locations_[schema::PartitionSchema::GetBucket(tablet.bounds.partition.lower)];
 }
 
 void RangeLocations::RemoveUnpacked(uint32_t index) {

@@ -5,11 +5,13 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "client/routing/tablet.h"
 #include "rpc/location_page.h"
+#include "schema/tablet_bounds.h"
 
 namespace nyala::client {
 
@@ -25,7 +27,11 @@ class ServerNumbering {
   absl::flat_hash_map<Server*, uint32_t> numbers_ = {{nullptr, 0}};
 };
 
-// A location is packed into 32 bytes until a call needs its Tablet, which takes five times as much.
+// Identifies a listed tablet of one RangeLocations. Its value has no meaning outside that class.
+enum class TabletHandle : uint32_t {};
+
+// Maps each partition (a hash bucket of the range) to its tablets. A location is packed into 32
+// bytes until a call needs its Tablet, which takes seven times as much.
 class RangeLocations {
  public:
   RangeLocations(schema::KeyRange range, uint32_t bucket_count, ServerNumbering& numbering)
@@ -37,27 +43,46 @@ class RangeLocations {
   // Rises when a cached tablet is replaced or removed, which shows that the range was dropped.
   uint64_t generation() const { return generation_; }
 
-  // A master has listed the tablet. It may have been sealed since.
-  bool IsListed(uint32_t bucket) const {
+  // A master has listed the tablets of `bucket`. They may have been sealed since.
+  bool IsPartitionListed(uint32_t bucket) const {
     return bucket < locations_.size() && locations_[bucket].tablet_id;
   }
-  bool IsUsable(uint32_t bucket) const {
-    return IsListed(bucket) && (!IsUnpacked(bucket) || !GetUnpacked(bucket)->is_dropped);
+  // The tablets of `bucket` are listed, and none is dropped.
+  bool IsPartitionUsable(uint32_t bucket) const {
+    return IsPartitionListed(bucket) && !IsDropped(TabletHandle{bucket});
   }
 
-  // Requires IsListed(). The reference is valid until the next call of a non-const method.
-  const TabletRef& GetTablet(uint32_t bucket) {
-    if (!IsUnpacked(bucket)) UnpackTablet(bucket);
-    return GetUnpacked(bucket);
+  // Null if the tablet is not listed, or is dropped. Valid for as long as a result of GetTablet().
+  const TabletRef* FindTablet(uint32_t bucket, std::string_view primary_key) {
+    if (!IsPartitionUsable(bucket)) return nullptr;
+    const TabletRef& tablet = GetTablet(TabletHandle{bucket});
+    return tablet->bounds.primary_keys.Contains(primary_key) ? &tablet : nullptr;
   }
 
-  void PrefetchLocation(uint32_t bucket) const { __builtin_prefetch(&locations_[bucket]); }
-  TabletId GetTabletId(uint32_t bucket) const { return locations_[bucket].tablet_id; }
-  Server* GetLeader(uint32_t bucket) const {
-    return IsUnpacked(bucket) ? GetUnpacked(bucket)->leader
-                              : numbering_.GetServer(locations_[bucket].leader_number);
+  // Appends in primary key order. Returns false, and appends nothing, unless IsPartitionUsable().
+  bool AppendPartitionTablets(uint32_t bucket, std::vector<TabletHandle>& output) const {
+    if (!IsPartitionUsable(bucket)) return false;
+    output.push_back(TabletHandle{bucket});
+    return true;
   }
-  uint32_t GetLeaderNumber(uint32_t bucket) const;
+
+  // The reference is valid until the next call of a non-const method.
+  const TabletRef& GetTablet(TabletHandle handle) {
+    if (!IsUnpacked(handle)) UnpackTablet(handle);
+    return GetUnpacked(handle);
+  }
+
+  void PrefetchLocation(TabletHandle handle) const { __builtin_prefetch(&GetLocation(handle)); }
+  TabletId GetTabletId(TabletHandle handle) const { return GetLocation(handle).tablet_id; }
+  schema::TabletBounds GetBounds(TabletHandle handle) const;
+  bool IsDropped(TabletHandle handle) const {
+    return IsUnpacked(handle) && GetUnpacked(handle)->is_dropped;
+  }
+  Server* GetLeader(TabletHandle handle) const {
+    return IsUnpacked(handle) ? GetUnpacked(handle)->leader
+                              : numbering_.GetServer(GetLocation(handle).leader_number);
+  }
+  uint32_t GetLeaderNumber(TabletHandle handle) const;
 
   // `server_numbers` are those of `response.servers()`. Returns whether the tablet is new.
   bool ApplyLocation(const proto::GetLocationsResponse& response,
@@ -85,13 +110,16 @@ class RangeLocations {
     std::array<uint16_t, kMaxPackedVoterCount> voter_numbers{};
   };
 
-  bool IsUnpacked(uint32_t bucket) const {
-    return locations_[bucket].unpacked_index != kNotUnpacked;
+  const PackedLocation& GetLocation(TabletHandle handle) const {
+    return locations_[static_cast<uint32_t>(handle)];
   }
-  const TabletRef& GetUnpacked(uint32_t bucket) const {
-    return tablets_[locations_[bucket].unpacked_index];
+  bool IsUnpacked(TabletHandle handle) const {
+    return GetLocation(handle).unpacked_index != kNotUnpacked;
   }
-  void UnpackTablet(uint32_t bucket);
+  const TabletRef& GetUnpacked(TabletHandle handle) const {
+    return tablets_[GetLocation(handle).unpacked_index];
+  }
+  void UnpackTablet(TabletHandle handle);
   PackedLocation& GetLocation(const Tablet& tablet);
   void RemoveUnpacked(uint32_t index);
   // Returns false, and changes nothing, if a value does not fit.

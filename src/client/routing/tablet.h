@@ -7,7 +7,7 @@
 #include "client/routing/server_directory.h"
 #include "proto/common.pb.h"
 #include "proto/master.pb.h"
-#include "schema/key_encoding.h"
+#include "schema/tablet_bounds.h"
 
 namespace nyala::client {
 
@@ -18,7 +18,7 @@ struct Tablet {
   void ApplyLocation(const proto::TabletLocation& location, const ServerDirectory& servers);
 
   TabletId id;
-  schema::KeyRange partition;
+  schema::TabletBounds bounds;
   uint64_t term = 0;
   uint64_t configuration_index = 0;
   Server* leader = nullptr;

@@ -43,10 +43,14 @@ std::shared_ptr<const EncodedRows> EncodedRows::Encode(TableDescriptionRef table
   return rows;
 }
 
-std::string EncodedRows::FormatPrimaryKey(size_t row_index) const {
+std::string_view EncodedRows::GetPrimaryKey(size_t row_index) const {
   schema::WriteRow row;
   schema::WriteBatchReader(*table_->schema, GetRow(row_index)).ReadRow(row);
-  return FormatKey(*table_->schema, row.key);
+  return row.key;
+}
+
+std::string EncodedRows::FormatPrimaryKey(size_t row_index) const {
+  return FormatKey(*table_->schema, GetPrimaryKey(row_index));
 }
 
 std::string EncodedRows::GetRowProblem(size_t row_index) const {

@@ -63,6 +63,7 @@ class EncodedRows {
     return {hashed_keys_.data() + offsets_[row_index].hashed_key,
             hashed_keys_.data() + offsets_[row_index + 1].hashed_key};
   }
+  std::string_view GetPrimaryKey(size_t row_index) const;
   std::string FormatPrimaryKey(size_t row_index) const;
 
   // For an invalid row.

@@ -103,7 +103,7 @@ void TableWriter::RouteRow(const WriteOperationRef& operation, uint32_t row_inde
   const size_t row_size = rows.GetRow(row_index).size();
   if (row_size == 0) return operation->RecordInvalid(row_index);
   const std::string_view partition_key = ComputePartitionKey(rows, row_index);
-  const TabletRef* tablet = table_.FindTablet(partition_key);
+  const TabletRef* tablet = table_.FindTablet(partition_key, rows.GetPrimaryKey(row_index));
   if (tablet == nullptr || IsBlocked(partition_key)) {
     if (unrouted_runs_.empty() || unrouted_runs_.back().operation != operation) {
       unrouted_runs_.emplace_back().operation = operation;
@@ -138,9 +138,7 @@ void TableWriter::RouteUnroutedRuns() {
   blocked_ranges_.clear();
   for (const auto& [tablet_id, queue] : queues_) {
     if (queue->tablet().is_dropped && !queue->IsIdle()) {
-      const schema::KeyRange& partition = queue->tablet().partition;
-      blocked_ranges_.push_back(
-          schema::PartitionSchema::GetRange(partition.lower, partition.upper));
+      blocked_ranges_.push_back(queue->tablet().bounds.GetRange());
     }
   }
   for (const RowRun& run : std::exchange(unrouted_runs_, {})) {

@@ -56,13 +56,21 @@ class CachedTableTest : public testing::Test {
     return hint;
   }
 
+  static std::vector<TabletHandle> ListHandles(const RangeLocations& range) {
+    std::vector<TabletHandle> handles;
+    for (uint32_t bucket = 0; bucket < range.bucket_count(); ++bucket) {
+      EXPECT_TRUE(range.AppendPartitionTablets(bucket, handles));
+    }
+    return handles;
+  }
+
   LookupCoverage MergePage(const proto::GetLocationsResponse& page,
                            const schema::KeyRange& range_keys = {}) {
     return table.MergeLocations("", range_keys, page).value();
   }
 
   uint64_t FindTabletId(std::string_view partition_key) const {
-    const TabletRef* tablet = table.FindTablet(partition_key);
+    const TabletRef* tablet = table.FindTablet(partition_key, "key");
     return tablet != nullptr ? (*tablet)->id.value() : 0;
   }
 
@@ -108,7 +116,7 @@ TEST_F(CachedTableTest, StaleMasterRevivesNoTabletAndProvesNoAbsence) {
   old_page.set_table_version(1);
   old_page.set_is_confirmed(true);
   MergePage(old_page);
-  const TabletRef dropped = *table.FindTablet(MakeKey(0, "a"));
+  const TabletRef dropped = *table.FindTablet(MakeKey(0, "a"), "key");
 
   proto::GetLocationsResponse new_page = MakePage({{11, {"b", "c"}}});
   new_page.set_table_version(2);
@@ -125,7 +133,7 @@ TEST_F(CachedTableTest, LookupOfSomeRangesReplacesOnlyWhatItCoversOrOverlaps) {
   proto::GetLocationsResponse new_page = MakePage({{50, {"bb", "d"}}}, 2);
   new_page.set_table_version(1);
   new_page.set_is_confirmed(true);
-  const TabletRef overlapped = *table.FindTablet(MakeKey(1, "b"));
+  const TabletRef overlapped = *table.FindTablet(MakeKey(1, "b"), "key");
   const LookupCoverage coverage = MergePage(new_page, {"c", "e"});
   EXPECT_TRUE(overlapped->is_dropped);
   for (const char bucket : {'\0', '\1'}) {
@@ -150,28 +158,30 @@ TEST_F(CachedTableTest, LateHintChangesNeitherLeaderNorVoters) {
 TEST_F(CachedTableTest, PackingKeepsHintsAndSparesTabletsThatAreInUseSealedOrTooLarge) {
   MergePage(MakePage({{10, {}}}, 4));
   RangeLocations& range = **table.FindRange("");
-  range.GetTablet(0)->ApplyHint(MakeHint(5, 1), servers);
-  const std::weak_ptr<Tablet> idle = range.GetTablet(0);
-  range.GetTablet(1)->ApplyHint(MakeHint(UINT64_MAX, 2), servers);
-  const TabletRef in_use = range.GetTablet(2);
-  table.MarkDropped(*range.GetTablet(3));
+  const std::vector<TabletHandle> handles = ListHandles(range);
+  range.GetTablet(handles[0])->ApplyHint(MakeHint(5, 1), servers);
+  const std::weak_ptr<Tablet> idle = range.GetTablet(handles[0]);
+  range.GetTablet(handles[1])->ApplyHint(MakeHint(UINT64_MAX, 2), servers);
+  const TabletRef in_use = range.GetTablet(handles[2]);
+  table.MarkDropped(*range.GetTablet(handles[3]));
 
   range.PackIdleTablets();
   EXPECT_TRUE(idle.expired());
   MergePage(MakePage({{10, {}}}, 4));
-  EXPECT_EQ(range.GetTablet(0)->term, 5);
-  EXPECT_EQ(range.GetTablet(0)->leader, servers.FindServer(ServerId(1)));
-  EXPECT_THAT(range.GetTablet(0)->voters, testing::ElementsAre(servers.FindServer(ServerId(1))));
-  EXPECT_EQ(range.GetTablet(1)->term, UINT64_MAX);
-  EXPECT_EQ(range.GetTablet(2), in_use);
-  EXPECT_FALSE(range.IsUsable(3));
+  EXPECT_EQ(range.GetTablet(handles[0])->term, 5);
+  EXPECT_EQ(range.GetTablet(handles[0])->leader, servers.FindServer(ServerId(1)));
+  EXPECT_THAT(range.GetTablet(handles[0])->voters,
+              testing::ElementsAre(servers.FindServer(ServerId(1))));
+  EXPECT_EQ(range.GetTablet(handles[1])->term, UINT64_MAX);
+  EXPECT_EQ(range.GetTablet(handles[2]), in_use);
+  EXPECT_FALSE(range.IsPartitionUsable(3));
 }
 
 TEST_F(CachedTableTest, PlannedScanNeverGetsTheTabletsOfARecreatedRange) {
   MergePage(MakePage({{10, {}}}, 2));
   ScanTablets tablets(/*window_size=*/8);
-  tablets.AddTablet(*table.FindRange(""), 1);
-  const TabletRef old_tablet = *table.FindTablet(MakeKey(0, ""));
+  tablets.AddTablet(*table.FindRange(""), ListHandles(**table.FindRange(""))[1]);
+  const TabletRef old_tablet = *table.FindTablet(MakeKey(0, ""), "key");
 
   MergePage(MakePage({{20, {}}}, 2));
   EXPECT_TRUE(old_tablet->is_dropped);
