@@ -5,10 +5,11 @@
 #include <limits>
 
 #include "absl/container/btree_map.h"
-#include "absl/container/flat_hash_map.h"
+#include "absl/container/node_hash_map.h"
 #include "absl/strings/str_cat.h"
 #include "base/callback_guard.h"
 #include "client/read/page_buffer.h"
+#include "client/read/scan_cursor.h"
 #include "client/read/scan_planner.h"
 #include "client/rows/value_format.h"
 
@@ -40,7 +41,9 @@ uint64_t EstimateRowBytes(std::span<const TypeKind> types) {
 
 // A timer owns it while an open or a read is waiting; otherwise its user does. The destructor uses
 // nothing of the core, which may be gone.
-class TableScan : public PlannedScan, public std::enable_shared_from_this<TableScan> {
+class TableScan : public PlannedScan,
+                  public std::enable_shared_from_this<TableScan>,
+                  private ScanCursor::Owner {
  public:
   TableScan(const ScanServices& services, CachedTable& table, ScanQuery query,
             ResultCallback<std::shared_ptr<PlannedScan>> on_open)
@@ -71,33 +74,8 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
   }
 
  private:
-  struct Call : PageCall {
-    Call(TableScan& scan, const PageRequest& request)
-        : PageCall(scan.table_, scan.plan_.tablets.GetTablet(scan.GetPlanIndex(request))),
-          scan(&scan),
-          request(request) {}
-
-    bool IsAbandoned() const override { return scan == nullptr; }
-    void OnFailure(const CallFailure& failure) override {
-      scan->shared_from_this()->HandleFailure(*this, failure);
-    }
-    void OnPageRead(ColumnBatch rows, std::optional<std::string> resume_key) override {
-      if (last_server != nullptr) scan->tablets_[request.tablet_index].follower = nullptr;
-      scan->shared_from_this()->HandlePage(request, std::move(rows), std::move(resume_key));
-    }
-
-    TableScan* scan;
-    const PageRequest request;
-  };
-
   // The first pages in one bulk request. Each is unset once it has been read.
   using BulkPages = std::vector<std::optional<PageRequest>>;
-
-  struct TabletProgress {
-    std::string start_key;
-    std::shared_ptr<Call> call;
-    Server* follower = nullptr;  // Serves every page until one of its attempts fails.
-  };
 
   void StartReading(ScanPlan plan) {
     plan_ = std::move(plan);
@@ -118,19 +96,6 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
     StartTimer(open_deadline_);
     // A page of 0 bytes only checks the schema version and the timestamp.
     query_.options.defers_read_ahead ? RequestPage({.byte_count = 0}) : RequestPages();
-  }
-
-  // Returns null for the leader, which alone can fence a later timestamp than `fence`.
-  Server* SelectFollower(const Tablet& tablet, const TabletFence& fence) const {
-    if (fence.entry_index == 0 || fence.timestamp < plan_.timestamp) return nullptr;
-    absl::InlinedVector<Server*, 3> candidates;
-    for (Server* voter : tablet.voters) {
-      if (voter != tablet.leader && !voter->is_suspect) candidates.push_back(voter);
-    }
-    if (candidates.empty() || query_.options.replicas == ScanReplicas::kAny) {
-      candidates.push_back(nullptr);
-    }
-    return candidates[services_.context.runtime().random.GenerateBelow(candidates.size())];
   }
 
   bool NeedsMerging() const { return query_.options.is_ordered && !AreTabletsInKeyOrder(plan_); }
@@ -187,7 +152,7 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
   void RequestPages() {
     std::vector<PageRequest> first_pages;
     while (const std::optional<PageRequest> request = buffer_->TakeRequest()) {
-      if (bulk_guard_ && !tablets_.contains(request->tablet_index)) {
+      if (bulk_guard_ && !cursors_.contains(request->tablet_index)) {
         first_pages.push_back(*request);
       } else {
         queued_requests_.push_back(*request);
@@ -272,7 +237,7 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
     if (!rows.ok()) return false;
     const PageRequest first_page = *std::exchange(pages[result.scan_index()], std::nullopt);
     buffer_->AddPage(first_page, *std::move(rows), result.has_more());
-    if (result.has_more()) tablets_[first_page.tablet_index].start_key = result.resume_key();
+    if (result.has_more()) OpenCursor(first_page, result.resume_key());
     for (const uint32_t index : result.merged_scan_indexes()) {
       if (const auto page = std::exchange(pages[index], std::nullopt)) {
         buffer_->AddPage(*page, {}, /*has_more=*/false);
@@ -281,38 +246,31 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
     return true;
   }
 
-  void RequestPage(const PageRequest& request) {
-    const auto [entry, is_first_page] = tablets_.try_emplace(request.tablet_index);
-    TabletProgress& progress = entry->second;
-    progress.call = std::make_shared<Call>(*this, request);
-    progress.call->parameters = parameters_;
-    progress.call->start_key = progress.start_key;
-    progress.call->byte_count = request.byte_count;
-    progress.call->group_id = group_id_;
-    progress.call->handles_future_timestamp = true;
-    if (is_first_page && !plan_.fences.empty()) {
-      progress.follower =
-          SelectFollower(*progress.call->tablet, plan_.fences[GetPlanIndex(request)]);
-    }
-    progress.call->follower = progress.follower;
-    if (progress.follower != nullptr) progress.call->fence = plan_.fences[GetPlanIndex(request)];
-    services_.pages.Dispatch(progress.call);
+  // Returns the existing cursor of the request's tablet, or a new one at `resume_key`.
+  ScanCursor& OpenCursor(const PageRequest& request, const std::string& resume_key = "") {
+    Owner& owner = *this;
+    const auto [entry, is_new] = cursors_.try_emplace(request.tablet_index, owner, table_, plan_,
+                                                      GetPlanIndex(request), resume_key);
+    return entry->second;
   }
 
-  void HandlePage(const PageRequest& request, ColumnBatch rows,
-                  std::optional<std::string> resume_key) {
-    TabletProgress& progress = tablets_[request.tablet_index];
-    progress.call.reset();
+  void RequestPage(const PageRequest& request) {
+    const std::shared_ptr<PageCall> call = OpenCursor(request).CreateCall(
+        request, query_.options.replicas, services_.context.runtime().random);
+    call->parameters = parameters_;
+    call->group_id = group_id_;
+    call->handles_future_timestamp = true;
+    services_.pages.Dispatch(call);
+  }
+
+  void OnPageRead(const PageRequest& request, ColumnBatch rows, bool has_more) override {
+    const auto self = shared_from_this();
     if (request.byte_count == 0) {
       RecordProgress();
       return ReportOpen();
     }
-    buffer_->AddPage(request, std::move(rows), resume_key.has_value());
-    if (resume_key) {
-      progress.start_key = *std::move(resume_key);
-    } else {
-      tablets_.erase(request.tablet_index);
-    }
+    buffer_->AddPage(request, std::move(rows), has_more);
+    if (!has_more) cursors_.erase(request.tablet_index);
     --open_page_count_;
     ContinueAfterPages();
   }
@@ -329,15 +287,17 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
     if (on_read_) ServeRead();
   }
 
-  void HandleFailure(const Call& call, const CallFailure& failure) {
+  void OnPageFailed(const PageRequest& request, schema::SchemaVersion schema_version,
+                    const CallFailure& failure) override {
+    const auto self = shared_from_this();
     if (failure.code == TabletError::SCHEMA_OUTDATED) {
-      tablets_[call.request.tablet_index].call.reset();
-      return RefreshSchema(call.request, call.parameters->schema_version);
+      cursors_.at(request.tablet_index).AbandonCall();
+      return RefreshSchema(request, schema_version);
     }
     if (failure.code == TabletError::TIMESTAMP_IN_FUTURE &&
         !query_.IsTimestampImplausible(services_.context.observed_timestamp())) {
       query_.clock_refusal = failure.status;
-      return WaitForClocks(call.request);
+      return WaitForClocks(request);
     }
     if (failure.code != TabletError::TABLET_DROPPED) return Fail(failure.status);
     if (on_open_) return PlanAgain();
@@ -416,20 +376,19 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
   }
 
   absl::Status MakeTimeoutError() const {
-    for (const auto& [index, progress] : tablets_) {
-      if (progress.call && progress.call->is_data_lost) return progress.call->MakeDataLossError();
+    for (const auto& [index, cursor] : cursors_) {
+      const PageCall* call = cursor.GetCall();
+      if (call != nullptr && call->is_data_lost) return call->MakeDataLossError();
     }
     return query_.MakeTimeoutError(DescribeDelay());
   }
 
   std::string DescribeDelay() const {
-    const Call* waiting = nullptr;
-    for (const auto& [index, progress] : tablets_) {
-      if (progress.call && (waiting == nullptr || index < waiting->request.tablet_index)) {
-        waiting = progress.call.get();
-      }
+    size_t waiting_index = SIZE_MAX;
+    for (const auto& [index, cursor] : cursors_) {
+      if (cursor.GetCall() != nullptr) waiting_index = std::min(waiting_index, index);
     }
-    if (waiting != nullptr) return waiting->DescribeDelay();
+    if (waiting_index != SIZE_MAX) return cursors_.at(waiting_index).GetCall()->DescribeDelay();
     return bulk_request_count_ != 0 ? DescribeBulkDelay(bulk_request_count_)
                                     : table_.DescribeMasterDelay();
   }
@@ -442,9 +401,7 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
     bulk_guard_.reset();
     bulk_request_count_ = open_page_count_ = 0;
     queued_requests_.clear();
-    for (const auto& [index, progress] : std::exchange(tablets_, {})) {
-      if (progress.call) progress.call->scan = nullptr;
-    }
+    cursors_.clear();
   }
 
   void Stop() {
@@ -473,7 +430,7 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
   RetryState clock_retry_;
   std::shared_ptr<ScanParameters> parameters_;
   uint64_t group_id_ = 0;
-  absl::flat_hash_map<size_t, TabletProgress> tablets_;  // Those that are started and unfinished.
+  absl::node_hash_map<size_t, ScanCursor> cursors_;  // Of the started and unfinished tablets.
   size_t open_page_count_ = 0;
   std::deque<PageRequest> queued_requests_;  // They wait for room in the window.
   size_t bulk_request_count_ = 0;
