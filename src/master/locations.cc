@@ -5,7 +5,6 @@
 #include "absl/container/btree_map.h"
 #include "absl/container/flat_hash_map.h"
 #include "rpc/location_page.h"
-#include "schema/partition_schema.h"
 
 namespace nyala::master {
 namespace {
@@ -58,54 +57,6 @@ class PageBuilder {
   rpc::IndexedLocation previous_;
 };
 
-// At most `max_count` tablets from request.partition_start() on, in partition key
-// order.
-std::vector<SlotLayout::Partition> ListPartitions(const Table& table,
-                                                  const proto::GetLocationsRequest& request,
-                                                  size_t max_count) {
-  const auto& ranges = table.info.ranges();
-  if (ranges.empty()) return {};
-  // A start that is shorter than a bucket number sorts before that number padded with zeros.
-  std::string start = request.partition_start();
-  start.resize(std::max(start.size(), schema::kBucketBytes));
-  const std::string_view start_range_key = std::string_view(start).substr(schema::kBucketBytes);
-  const auto count_ranges_below = [&](std::string_view range_key) -> size_t {
-    return std::partition_point(ranges.begin(), ranges.end(),
-                                [&](const proto::KeyRange& range) {
-                                  return !range.upper().empty() && range.upper() <= range_key;
-                                }) -
-           ranges.begin();
-  };
-  const proto::KeyRange& range_keys = request.range_keys();
-  const size_t first_range_index = count_ranges_below(range_keys.lower());
-  const size_t end_range_index = std::partition_point(ranges.begin(), ranges.end(),
-                                                      [&](const proto::KeyRange& range) {
-                                                        return range_keys.upper().empty() ||
-                                                               range.lower() < range_keys.upper();
-                                                      }) -
-                                 ranges.begin();
-  size_t range_index = std::max(count_ranges_below(start_range_key), first_range_index);
-  uint32_t bucket = schema::PartitionSchema::GetBucket(start);
-
-  std::vector<SlotLayout::Run> runs = table.slots.runs();
-  std::vector<SlotLayout::Partition> partitions;
-  for (; !runs.empty() && partitions.size() < max_count;
-       ++bucket, range_index = first_range_index) {
-    std::erase_if(runs, [&](const SlotLayout::Run& run) {
-      return run.bucket_count <= bucket || std::max(run.first_range_index, first_range_index) >=
-                                               std::min(run.end_range_index, end_range_index);
-    });
-    for (const SlotLayout::Run& run : runs) {
-      range_index = std::max(range_index, run.first_range_index);
-      while (range_index < std::min(run.end_range_index, end_range_index) &&
-             partitions.size() < max_count) {
-        partitions.push_back({range_index++, bucket});
-      }
-    }
-  }
-  return partitions;
-}
-
 }  // namespace
 
 proto::GetLocationsResponse ListLocations(const Catalog& catalog, const ClusterView& view,
@@ -116,46 +67,36 @@ proto::GetLocationsResponse ListLocations(const Catalog& catalog, const ClusterV
   response.set_is_confirmed(is_confirmed);
   response.set_table_version(table.info.version());
   response.set_table_timestamp(table.info.timestamp());
-  for (const SlotLayout::Run& run : table.slots.runs()) {
+  for (const int range_index : table.layout.ListBucketStepRanges()) {
+    const proto::KeyRange& range = table.info.ranges(range_index);
     proto::KeyRange& step = *response.add_bucket_steps();
-    step.set_lower(table.info.ranges(static_cast<int>(run.first_range_index)).lower());
-    step.set_bucket_count(run.bucket_count);
+    step.set_lower(range.lower());
+    step.set_bucket_count(range.bucket_count());
   }
-  std::vector<SlotLayout::Partition> partitions =
-      ListPartitions(table, request, max_tablet_count + 1);
-  const auto get_range = [&](size_t index) -> const proto::KeyRange& {
-    return table.info.ranges(static_cast<int>(index));
-  };
-  if (!request.partition_end().empty()) {
-    std::erase_if(partitions, [&](SlotLayout::Partition partition) {
-      const schema::KeyRange range{get_range(partition.range_index).lower()};
-      return schema::MakePartition(partition.bucket, range).lower >= request.partition_end();
-    });
-  }
-  response.set_has_more(partitions.size() > max_tablet_count);
-  if (response.has_more()) partitions.pop_back();
+  const auto [tablets, has_more] = table.layout.ListOverlappingTablets(
+      table.info, {request.partition_start(), request.partition_end()},
+      {request.range_keys().lower(), request.range_keys().upper()}, max_tablet_count);
+  response.set_has_more(has_more);
 
-  absl::btree_map<size_t, uint32_t> listed_range_indexes;
-  for (const SlotLayout::Partition partition : partitions) {
-    listed_range_indexes.try_emplace(partition.range_index);
-  }
+  absl::btree_map<int, uint32_t> listed_range_indexes;
+  for (const TabletPosition& tablet : tablets) listed_range_indexes.try_emplace(tablet.range_index);
   for (auto& [range_index, listed_index] : listed_range_indexes) {
     listed_index = response.ranges_size();
-    *response.add_ranges() = get_range(range_index);
+    *response.add_ranges() = table.info.ranges(range_index);
   }
-  std::vector<TabletId> tablet_ids(partitions.size());
-  std::ranges::transform(partitions, tablet_ids.begin(), [&](SlotLayout::Partition partition) {
-    return table.tablet_ids[table.slots.GetSlot(partition)];
+  std::vector<TabletId> tablet_ids(tablets.size());
+  std::ranges::transform(tablets, tablet_ids.begin(), [&](const TabletPosition& tablet) {
+    return table.tablet_ids[tablet.slot];
   });
 
   PageBuilder builder(catalog, view, response);
-  for (size_t index = 0; index < partitions.size(); ++index) {
-    if (index + kPrefetchDistance < partitions.size()) {
+  for (size_t index = 0; index < tablets.size(); ++index) {
+    if (index + kPrefetchDistance < tablets.size()) {
       catalog.tablets().Prefetch(tablet_ids[index + kPrefetchDistance]);
       view.PrefetchLeader(tablet_ids[index + kPrefetchDistance]);
     }
-    builder.AddTablet(tablet_ids[index], listed_range_indexes.at(partitions[index].range_index),
-                      partitions[index].bucket);
+    builder.AddTablet(tablet_ids[index], listed_range_indexes.at(tablets[index].range_index),
+                      tablets[index].bucket);
   }
   return response;
 }

@@ -37,10 +37,10 @@ void MergeExpiredDroppedRanges(proto::TableInfo& info) {
 // The indexes of the ranges of `table.info` whose tablets the operation does not keep.
 std::vector<int> ListDroppedRanges(const Table& table) {
   absl::flat_hash_set<uint64_t> kept_first_ids;
-  int slot = 0;
-  for (const proto::KeyRange& range : table.operation->target().ranges()) {
-    kept_first_ids.insert(table.operation->tablet_ids(slot));
-    slot += static_cast<int>(range.bucket_count());
+  const Operation& operation = *table.operation;
+  const TabletLayout target_layout(operation.target());
+  for (int index = 0; index < operation.target().ranges_size(); ++index) {
+    kept_first_ids.insert(target_layout.GetRangeTablets(operation.tablet_ids(), index).front());
   }
   std::vector<int> range_indexes;
   for (int index = 0; index < table.info.ranges_size(); ++index) {
@@ -70,11 +70,11 @@ bool CanSuspendOperation(const Table& table, const proto::CatalogCommand::BeginO
 void ExtendSuspendedOperation(Table& table) {
   Operation& suspended = *table.suspended_operation;
   std::map<std::string, std::pair<proto::KeyRange, std::vector<TabletId>>> ranges;
-  auto first_slot = suspended.tablet_ids().begin();
-  for (const proto::KeyRange& range : suspended.target().ranges()) {
-    const auto end_slot = first_slot + range.bucket_count();
-    ranges[range.lower()] = {range, std::vector<TabletId>(first_slot, end_slot)};
-    first_slot = end_slot;
+  const TabletLayout target_layout(suspended.target());
+  for (int index = 0; index < suspended.target().ranges_size(); ++index) {
+    const auto tablet_ids = target_layout.GetRangeTablets(suspended.tablet_ids(), index);
+    const proto::KeyRange& range = suspended.target().ranges(index);
+    ranges[range.lower()] = {range, std::vector<TabletId>(tablet_ids.begin(), tablet_ids.end())};
   }
   for (int index = 0; index < table.info.ranges_size(); ++index) {
     const std::span<const TabletId> tablet_ids = table.GetRangeTablets(index);
@@ -121,9 +121,7 @@ bool Table::IsCreatingTablet(TabletId tablet_id) const {
 }
 
 std::span<const TabletId> Table::GetRangeTablets(int range_index) const {
-  return std::span(tablet_ids)
-      .subspan(slots.GetSlot({static_cast<size_t>(range_index)}),
-               info.ranges().at(range_index).bucket_count());
+  return layout.GetRangeTablets(tablet_ids, range_index);
 }
 
 std::vector<TabletId> Table::ListDroppedTablets() const {
@@ -247,14 +245,15 @@ void Catalog::BeginOperation(const proto::CatalogCommand::BeginOperation& comman
   operation.set_has_new_schema(table.IsVisible() &&
                                table.info.schema() != command.target().schema());
   operation.set_first_new_tablet_id(next_tablet_id_);
-  auto& slots = *operation.mutable_tablet_ids();
-  slots.Resize(static_cast<int>(SlotLayout(operation.target()).slot_count()), 0);
-  auto first_slot = slots.begin();
+  const TabletLayout target_layout(operation.target());
+  auto& target_ids = *operation.mutable_tablet_ids();
+  target_ids.Resize(static_cast<int>(target_layout.tablet_count()), 0);
   for (int index = 0; index < command.source_range_indexes_size(); ++index) {
     if (const int source_index = command.source_range_indexes(index); source_index >= 0) {
-      std::ranges::transform(table.GetRangeTablets(source_index), first_slot, &TabletId::value);
+      std::ranges::transform(table.GetRangeTablets(source_index),
+                             target_layout.GetRangeTablets(target_ids, index).begin(),
+                             &TabletId::value);
     }
-    first_slot += operation.target().ranges(index).bucket_count();
   }
   changing_table_ids_.insert(table_id);
 }
@@ -393,7 +392,7 @@ void Catalog::PublishTarget(Table& table, Timestamp timestamp, bool is_drop_prov
   if (!table.operation->is_drop()) table_ids_by_name_[info.name()] = TableId(info.table_id());
   table.operation->set_stage(Operation::REMOVING);
   table.info = std::move(info);
-  table.slots = SlotLayout(table.info);
+  table.layout = TabletLayout(table.info);
   table.tablet_ids = std::vector<TabletId>(table.operation->tablet_ids().begin(),
                                            table.operation->tablet_ids().end());
   const auto& sealed_ids = table.operation->sealed_tablet_ids();

@@ -18,7 +18,7 @@
 #include "master/catalog/configuration.h"
 #include "master/catalog/dropped_name_list.h"
 #include "master/catalog/replica_load.h"
-#include "master/catalog/slot_layout.h"
+#include "master/catalog/tablet_layout.h"
 #include "master/catalog/tablet_map.h"
 #include "proto/catalog.pb.h"
 
@@ -65,7 +65,7 @@ struct Table {
 
   proto::TableInfo info;              // Empty until the table's creation has finished.
   uint32_t initial_bucket_count = 1;  // For the ranges in the commands of earlier releases.
-  SlotLayout slots;                   // Of `info`.
+  TabletLayout layout;                // Of `info`.
   std::vector<TabletId> tablet_ids;   // By slot.
   std::optional<proto::TableOperation> operation;
   // Continues when `operation`, which then only adds ranges, has ended.

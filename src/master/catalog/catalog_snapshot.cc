@@ -8,22 +8,16 @@
 namespace nyala::master {
 namespace {
 
-bool HasOneTabletPerPartition(const proto::TableInfo& info, size_t tablet_count) {
-  const SlotLayout slots(info);
-  return slots.slot_count() == tablet_count &&
-         std::ranges::count(slots.runs(), 0U, &SlotLayout::Run::bucket_count) == 0;
-}
-
 // Whether the table's lists of tablets agree with its ranges and with `tablets`.
 bool IsTableConsistent(const Table& table, const TabletMap<Tablet>& tablets) {
   const auto is_present = [&](TabletId tablet_id) { return tablets.Find(tablet_id) != nullptr; };
-  if (!HasOneTabletPerPartition(table.info, table.tablet_ids.size()) ||
+  if (!table.layout.IsConsistent(table.tablet_ids.size()) ||
       !std::ranges::all_of(table.tablet_ids, is_present)) {
     return false;
   }
   if (!table.operation) return table.IsVisible() && !table.suspended_operation;
   const auto is_consistent = [&](const proto::TableOperation& operation) {
-    return HasOneTabletPerPartition(operation.target(), operation.tablet_ids_size()) &&
+    return TabletLayout(operation.target()).IsConsistent(operation.tablet_ids_size()) &&
            std::ranges::all_of(operation.tablet_ids(),
                                [&](uint64_t tablet_id) {
                                  return tablet_id == 0 || is_present(TabletId(tablet_id));
@@ -151,7 +145,7 @@ absl::Status Catalog::RestoreSnapshot(std::string_view bytes) {
     table.info = std::move(*input.mutable_info());
     table.initial_bucket_count = input.bucket_count();
     SetMissingBucketCounts(input.bucket_count(), table.info);
-    table.slots = SlotLayout(table.info);
+    table.layout = TabletLayout(table.info);
     table.tablet_ids = std::vector<TabletId>(input.tablet_ids().begin(), input.tablet_ids().end());
     if (input.has_operation()) {
       table.operation = std::move(*input.mutable_operation());

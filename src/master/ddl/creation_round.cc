@@ -21,7 +21,7 @@ CreationRound::CreationRound(MasterContext& context, const Table& table, std::ve
     : context_(context),
       table_id_(table.operation->target().table_id()),
       request_id_(table.operation->request_id()),
-      slot_layout_(table.operation->target()),
+      target_layout_(table.operation->target()),
       slots_(std::move(slots)) {
   context.runtime.metrics.CountEvent("master_creation_rounds_total");
   for (const auto& [server_id, server] : context.view.servers()) {
@@ -79,28 +79,28 @@ bool CreationRound::AdvanceRound(const Table& table) {
 
 void CreationRound::EncodeTablet(const Table& table, Slot slot) {
   const TabletId tablet_id = GetSlotTablet(table, slot);
-  const auto [range_index, bucket] = slot_layout_.GetPartition(slot);
+  const TabletPosition position = target_layout_.GetPosition(slot);
   const auto& members = context_.catalog.tablets().Find(tablet_id)->configuration.members;
   for (const Member& member : members) {
     const auto entry = recipient_indexes_.find(member.id.server_id);
     if (entry == recipient_indexes_.end()) continue;
     Recipient& recipient = recipients_[entry->second];
     proto::CreateReplicasRequest& request = recipient.request;
-    if (request.groups().empty() || range_index != recipient.range_index ||
-        bucket < recipient.bucket || tablet_id < recipient.tablet_id) {
-      const proto::KeyRange& range =
-          table.operation->target().ranges(static_cast<int>(range_index));
+    if (request.groups().empty() || position.range_index != recipient.range_index ||
+        position.bucket < recipient.bucket || tablet_id < recipient.tablet_id) {
+      const proto::KeyRange& range = table.operation->target().ranges(position.range_index);
       proto::CreateReplicasRequest::TabletGroup& group = *request.add_groups();
       group.set_range_start(range.lower());
       group.set_range_end(range.upper());
       group.set_bucket_count(range.bucket_count());
-      recipient.range_index = range_index;
+      recipient.range_index = position.range_index;
       recipient.bucket = 0;
       recipient.tablet_id = {};
     }
     std::string& output = *request.mutable_groups()->rbegin()->mutable_tablets();
     AppendVarint(output, tablet_id.value() - std::exchange(recipient.tablet_id, tablet_id).value(),
-                 bucket - std::exchange(recipient.bucket, bucket), members.size());
+                 position.bucket - std::exchange(recipient.bucket, position.bucket),
+                 members.size());
     for (const Member& peer : members) {
       const auto [index, is_new] =
           recipient.server_indexes.try_emplace(peer.id.server_id, request.servers_size());

@@ -41,7 +41,7 @@ class CreationRound {
     // The request that is being built, and the values of its last tablet.
     proto::CreateReplicasRequest request;
     absl::flat_hash_map<ServerId, int> server_indexes;  // Into `request.servers()`.
-    size_t range_index = 0;
+    int range_index = 0;
     uint32_t bucket = 0;
     TabletId tablet_id;
   };
@@ -56,7 +56,7 @@ class CreationRound {
   MasterContext& context_;
   const TableId table_id_;
   const uint64_t request_id_;
-  const SlotLayout slot_layout_;
+  const TabletLayout target_layout_;
   std::vector<Slot> slots_;
   std::vector<Recipient> recipients_;  // The servers that were live at the start.
   absl::flat_hash_map<ServerId, size_t> recipient_indexes_;

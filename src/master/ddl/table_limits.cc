@@ -61,7 +61,7 @@ absl::Status CheckMemory(const Catalog& catalog, const ClusterView& view,
       "the %d tablets of table '%s' need %d MiB of memory on the tablet servers, which have %d MiB "
       "left for replicas; use fewer hash buckets or ranges, add tablet servers, or raise "
       "--memory-limit",
-      SlotLayout(target).slot_count(), target.name(), needed_bytes / kMiB + 1,
+      TabletLayout(target).tablet_count(), target.name(), needed_bytes / kMiB + 1,
       available_bytes / kMiB));
 }
 
@@ -94,8 +94,9 @@ absl::Status CheckTableSize(const Catalog& catalog, const ClusterView& view,
                         target.name(), target.schema().size(), kMaxSchemaBytes));
   }
   const uint64_t bound_bytes = CountRangeBoundBytes(target);
-  const bool has_larger_ranges = bound_bytes > CountRangeBoundBytes(current) ||
-                                 SlotLayout(target).slot_count() > SlotLayout(current).slot_count();
+  const bool has_larger_ranges =
+      bound_bytes > CountRangeBoundBytes(current) ||
+      TabletLayout(target).tablet_count() > TabletLayout(current).tablet_count();
   if (has_larger_ranges && bound_bytes > kMaxRangeBoundBytes) {
     return absl::InvalidArgumentError(
         absl::StrFormat("the range bounds of table '%s' take %d bytes, but the limit is %d; use "

@@ -59,17 +59,16 @@ EvidenceMap CollectEvidence(const Catalog& copy, const Table& table, TabletId fi
                             const ReportedTablets& reported_tablets,
                             const TabletInventory& inventory) {
   EvidenceMap tablets;
-  for (int index = 0; index < table.info.ranges_size(); ++index) {
-    const proto::KeyRange& range = table.info.ranges(index);
-    uint32_t bucket = 0;
-    for (const TabletId id : table.GetRangeTablets(index)) {
-      tablets[id] = {.id = id,
-                     .bounds = {range.lower(), range.upper()},
-                     .bucket = bucket++,
-                     .bucket_count = range.bucket_count(),
-                     .configuration = copy.tablets().Find(id)->configuration,
-                     .is_listed = true};
-    }
+  for (size_t slot = 0; slot < table.tablet_ids.size(); ++slot) {
+    const TabletId id = table.tablet_ids[slot];
+    const TabletPosition position = table.layout.GetPosition(slot);
+    const proto::KeyRange& range = table.info.ranges(position.range_index);
+    tablets[id] = {.id = id,
+                   .bounds = {range.lower(), range.upper()},
+                   .bucket = position.bucket,
+                   .bucket_count = range.bucket_count(),
+                   .configuration = copy.tablets().Find(id)->configuration,
+                   .is_listed = true};
   }
   for (const auto& [id, reported] : reported_tablets) {
     if (!tablets.contains(id) && reported.is_omitted) continue;

@@ -66,10 +66,10 @@ class TableLayout {
   }
 
   std::string DescribePartition(const Table& table, size_t slot) const {
-    const auto [range_index, bucket] = table.slots.GetPartition(slot);
-    const proto::KeyRange& range = table.info.ranges(static_cast<int>(range_index));
+    const TabletPosition position = table.layout.GetPosition(slot);
+    const proto::KeyRange& range = table.info.ranges(position.range_index);
     std::vector<std::string> parts;
-    if (range.bucket_count() > 1) parts.push_back(absl::StrCat("bucket ", bucket));
+    if (range.bucket_count() > 1) parts.push_back(absl::StrCat("bucket ", position.bucket));
     if (!range.lower().empty()) parts.push_back("from " + FormatBound(range.lower()));
     if (!range.upper().empty()) parts.push_back("below " + FormatBound(range.upper()));
     return parts.empty() ? "all keys" : absl::StrJoin(parts, ", ");
