@@ -11,6 +11,7 @@
 #include "tserver/table_info_cache.h"
 #include "tserver/tablet.h"
 #include "tserver/tablet_call.h"
+#include "tserver/tablet_state.h"
 
 namespace nyala::tserver {
 namespace {
@@ -57,7 +58,7 @@ absl::Status CreateTabletGroup(ServerContext& context, const proto::CreateReplic
     }
     NYALA_RETURN_IF_ERROR(context.host->CreateReplica(
         TabletId(tablet_id), configuration,
-        {.state = Tablet::EncodeInitialState(partition), .common_state = table.encoded()}));
+        {.state = EncodeInitialTabletState(partition), .common_state = table.encoded()}));
     context.runtime.executor.ReportProgress();
   }
   return absl::OkStatus();

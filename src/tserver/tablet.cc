@@ -5,7 +5,6 @@
 
 #include "absl/strings/str_cat.h"
 #include "base/check.h"
-#include "base/coding.h"
 #include "storage/pod_buffer.h"
 #include "tserver/server_context.h"
 #include "tserver/tablet_errors.h"
@@ -13,25 +12,6 @@
 #include "tserver/write/logged_rows.h"
 
 namespace nyala::tserver {
-namespace {
-
-// A snapshot's state continues with the retry records, and ends with the store's state.
-std::string EncodeStateHeader(const schema::KeyRange& partition, bool is_sealed,
-                              uint8_t format_version = kSnapshotFormatVersion) {
-  std::string state;
-  AppendVarint(state, format_version, is_sealed);
-  AppendLengthPrefixed(state, partition.lower);
-  AppendLengthPrefixed(state, partition.upper);
-  return state;
-}
-
-}  // namespace
-
-std::string Tablet::EncodeInitialState(const schema::KeyRange& partition) {
-  std::string state = EncodeStateHeader(partition, /*is_sealed=*/false);
-  AppendVarint(state, 0);  // No retry records.
-  return state;
-}
 
 absl::StatusOr<std::unique_ptr<Tablet>> Tablet::Restore(ServerContext& context,
                                                         replication::Replica& replica,
@@ -169,13 +149,10 @@ bool Tablet::UpdateDataBytes() {
 }
 
 void Tablet::CreateSnapshot(SnapshotCallback on_done) {
-  uint8_t format_version = kSnapshotFormatVersion;
-  if (!attempt_records_.empty()) format_version = kAttemptRecordsFormatVersion;
-  if (max_dropped_tablet_id_) format_version = kDropRecordFormatVersion;
-  std::string state = EncodeStateHeader(partition_, is_sealed_, format_version);
-  retry_records_.AppendTo(state);
-  if (format_version >= kAttemptRecordsFormatVersion) attempt_records_.AppendTo(state);
-  if (max_dropped_tablet_id_) AppendVarint(state, max_dropped_tablet_id_.value());
+  std::string state = EncodeTabletState({.is_sealed = is_sealed_,
+                                         .partition = partition_,
+                                         .max_dropped_tablet_id = max_dropped_tablet_id_},
+                                        retry_records_, attempt_records_);
   store_->CreateSnapshot([state = std::move(state), table = table_->encoded(),
                           on_done = std::move(on_done)](storage::StoreSnapshot snapshot) mutable {
     on_done({std::move(state) + snapshot.state, std::move(snapshot.extents), std::move(table)});

@@ -24,9 +24,6 @@ struct ServerContext;
 // The leader has already evaluated each write, so applying one reads nothing and decides nothing.
 class Tablet final : public replication::StateMachine, private storage::TabletStoreListener {
  public:
-  // The snapshot state of a new tablet. Its common state is TableMetadata::encoded().
-  static std::string EncodeInitialState(const schema::KeyRange& partition);
-
   static absl::StatusOr<std::unique_ptr<Tablet>> Restore(ServerContext& context,
                                                          replication::Replica& replica,
                                                          replication::Snapshot snapshot);

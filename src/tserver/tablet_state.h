@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "base/ids.h"
@@ -13,13 +14,6 @@
 
 namespace nyala::tserver {
 
-inline constexpr uint8_t kEmbeddedTableFormatVersion = 1;
-inline constexpr uint8_t kSnapshotFormatVersion = 2;
-// Attempt records follow the retry records. A tablet has them only from kFencingFeatureLevel.
-inline constexpr uint8_t kAttemptRecordsFormatVersion = 3;
-// Likewise, and the highest dropped tablet ID follows the attempt records.
-inline constexpr uint8_t kDropRecordFormatVersion = 4;
-
 struct TabletState {
   bool is_sealed = false;
   replication::CommonStateRef table;  // An encoded TableMetadata, or null.
@@ -27,6 +21,14 @@ struct TabletState {
   TabletId max_dropped_tablet_id;
   std::string_view store_state;  // Points into the snapshot.
 };
+
+// The snapshot state of a new tablet. Its common state is TableMetadata::encoded().
+std::string EncodeInitialTabletState(const schema::KeyRange& partition);
+
+// Omits `state.table`, the snapshot's common state, and `state.store_state`, which the caller
+// appends.
+std::string EncodeTabletState(const TabletState& state, RetryRecords& retry_records,
+                              const AttemptRecords& attempt_records);
 
 // Returns nullopt if the state is malformed, or has an unknown format version.
 std::optional<TabletState> DecodeTabletState(const replication::Snapshot& snapshot,
