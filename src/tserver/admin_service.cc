@@ -107,22 +107,24 @@ void DeleteReplicas(replication::Host& host, const proto::DeleteReplicasRequest&
   }
 }
 
-// Returns null unless the change is a schema.
-absl::StatusOr<schema::SchemaRef> DecodeChange(const proto::AlterTabletsRequest& request) {
-  if (request.seal() || request.dropped_tablet_id() != 0) return nullptr;
-  return schema::Schema::Decode(request.schema());
+absl::StatusOr<TabletChange> DecodeChange(const proto::AlterTabletsRequest& request) {
+  if (request.dropped_tablet_id() != 0) return DropRecord{TabletId(request.dropped_tablet_id())};
+  if (request.seal()) return Seal{};
+  NYALA_ASSIGN_OR_RETURN(schema::SchemaRef schema, schema::Schema::Decode(request.schema()));
+  return SchemaChange{std::move(schema), request.history_retention_ms()};
 }
 
 void HandleAlterTablets(ServerContext& context, const proto::AlterTabletsRequest& request,
                         rpc::ServerCallPtr rpc_call) {
-  const absl::StatusOr<schema::SchemaRef> schema = DecodeChange(request);
-  if (!schema.ok()) return rpc_call->RespondWithError(schema.status());
+  const absl::StatusOr<TabletChange> change = DecodeChange(request);
+  if (!change.ok()) return rpc_call->RespondWithError(change.status());
+  const auto* schema_change = std::get_if<SchemaChange>(&*change);
+  const schema::SchemaRef schema = schema_change != nullptr ? schema_change->schema : nullptr;
   context.GetHybridClock().ObserveTimestamp(request.timestamp());
   const auto call = std::make_shared<TabletCall<proto::AlterTabletsResponse>>(
       context, std::move(rpc_call), request.tablet_ids_size());
   for (const uint64_t id : request.tablet_ids()) {
-    auto add_result = [&context, call, id,
-                       schema = *schema](std::optional<proto::TabletError> error) {
+    auto add_result = [&context, call, id, schema](std::optional<proto::TabletError> error) {
       auto& result = call->StartResult();
       result.set_tablet_id(id);
       if (error) {
@@ -136,16 +138,14 @@ void HandleAlterTablets(ServerContext& context, const proto::AlterTabletsRequest
       }
       call->FinishResult();
     };
-    context.tablets.WaitForLeader(
-        TabletId(id), {},
-        [&context, id, schema = *schema, retention_ms = request.history_retention_ms(),
-         dropped_id = TabletId(request.dropped_tablet_id()), add_result](Tablet* tablet) {
-          if (tablet != nullptr) {
-            tablet->pipeline().SubmitAlteration(schema, retention_ms, dropped_id, add_result);
-          } else {
-            add_result(context.tablets.MakeRoutingError(TabletId(id)));
-          }
-        });
+    context.tablets.WaitForLeader(TabletId(id), {},
+                                  [&context, id, change = *change, add_result](Tablet* tablet) {
+                                    if (tablet != nullptr) {
+                                      tablet->pipeline().SubmitAlteration(change, add_result);
+                                    } else {
+                                      add_result(context.tablets.MakeRoutingError(TabletId(id)));
+                                    }
+                                  });
   }
 }
 

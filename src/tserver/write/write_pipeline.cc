@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "absl/strings/str_cat.h"
+#include "base/check.h"
 #include "base/release.h"
 #include "tserver/server_context.h"
 #include "tserver/tablet.h"
@@ -63,10 +64,8 @@ void WritePipeline::SubmitWrite(WriteAttempt attempt) {
   ProcessQueue();
 }
 
-void WritePipeline::SubmitAlteration(schema::SchemaRef schema, uint64_t history_retention_ms,
-                                     TabletId dropped_tablet_id, AlterationCallback on_done) {
-  alterations_.push_back(
-      {std::move(schema), history_retention_ms, dropped_tablet_id, std::move(on_done)});
+void WritePipeline::SubmitAlteration(TabletChange change, AlterationCallback on_done) {
+  alterations_.push_back({std::move(change), std::move(on_done)});
   ProcessQueue();
 }
 
@@ -117,33 +116,41 @@ bool WritePipeline::TryReserveEvaluation(const Write& write) {
   return false;
 }
 
+absl::StatusOr<TabletCommand> WritePipeline::MakeAlterationCommand(
+    const TabletChange& change) const {
+  if (std::holds_alternative<Seal>(change)) return TabletCommand{TabletCommand::Kind::kSeal};
+  if (const auto* drop = std::get_if<DropRecord>(&change)) {
+    return TabletCommand{.kind = TabletCommand::Kind::kRecordDrop,
+                         .dropped_tablet_id = drop->dropped_tablet_id};
+  }
+  const auto& schema_change = std::get<SchemaChange>(change);
+  TabletCommand command{TabletCommand::Kind::kPatchSchema};
+  NYALA_ASSIGN_OR_RETURN(command.body, tablet_.table().EncodePatch(schema_change.schema));
+  // The masters accept a new retention only at the feature level that has this kind.
+  const std::chrono::milliseconds retention(schema_change.history_retention_ms);
+  if (retention != 0ms && retention != tablet_.table().GetHistoryRetention()) {
+    command.kind = TabletCommand::Kind::kPatchTable;
+    command.history_retention_ms = schema_change.history_retention_ms;
+  }
+  return command;
+}
+
 void WritePipeline::ProcessAlteration() {
   Alteration& alteration = alterations_.front();
-  const schema::SchemaRef& schema = alteration.schema;
+  const auto* schema_change = std::get_if<SchemaChange>(&alteration.change);
   std::optional<proto::TabletError> error;
   // A seal supersedes every schema.
-  if (!tablet_.is_sealed() && (!schema || schema->version() > tablet_.schema().version())) {
-    const absl::StatusOr<std::string_view> patch =
-        schema ? tablet_.table().EncodePatch(schema) : std::string_view();
-    if (patch.ok()) {
-      TabletCommand command{schema ? TabletCommand::Kind::kPatchSchema
-                                   : TabletCommand::Kind::kSeal};
-      // The masters accept a new retention only at the feature level that has this kind.
-      const std::chrono::milliseconds retention(alteration.history_retention_ms);
-      if (schema && retention != 0ms && retention != tablet_.table().GetHistoryRetention()) {
-        command.kind = TabletCommand::Kind::kPatchTable;
-      }
-      if (alteration.dropped_tablet_id) command.kind = TabletCommand::Kind::kRecordDrop;
-      command.dropped_tablet_id = alteration.dropped_tablet_id;
-      command.body = *patch;
-      command.history_retention_ms = alteration.history_retention_ms;
-      if (const auto proposal = tablet_.replica().Propose(command.Encode()); proposal.ok()) {
+  if (!tablet_.is_sealed() &&
+      (schema_change == nullptr || schema_change->schema->version() > tablet_.schema().version())) {
+    const absl::StatusOr<TabletCommand> command = MakeAlterationCommand(alteration.change);
+    if (command.ok()) {
+      if (const auto proposal = tablet_.replica().Propose(command->Encode()); proposal.ok()) {
         alteration.index = proposal->index;
         return;
       }
     }
-    error = patch.ok() ? tablet_.replica().MakeNotLeaderError()
-                       : MakeInvalidRequestError(patch.status());
+    error = command.ok() ? tablet_.replica().MakeNotLeaderError()
+                         : MakeInvalidRequestError(command.status());
   }
   alteration.on_done(std::move(error));
   alterations_.pop_front();

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string_view>
+#include <variant>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -49,6 +50,16 @@ struct WriteAttempt {
   replication::PreparedCommand prepared_command;
 };
 
+struct SchemaChange {
+  schema::SchemaRef schema;
+  uint64_t history_retention_ms = 0;  // 0 keeps the tablet's.
+};
+struct Seal {};
+struct DropRecord {
+  TabletId dropped_tablet_id;  // Another tablet of the table.
+};
+using TabletChange = std::variant<SchemaChange, Seal, DropRecord>;
+
 // Proposes writes in arrival order. A write is evaluated against the state that the log will have
 // when it is applied: the unapplied proposals, then the memtables, then the segments. Nothing is
 // proposed while segments are being read, or while an alteration is unapplied, so that state and
@@ -67,10 +78,8 @@ class WritePipeline {
 
   void SubmitWrite(WriteAttempt attempt);
 
-  // Without `schema`, records `dropped_tablet_id`, or seals the tablet if that is zero. `on_done`
-  // succeeds once the change, or a later one, is applied.
-  void SubmitAlteration(schema::SchemaRef schema, uint64_t history_retention_ms,
-                        TabletId dropped_tablet_id, AlterationCallback on_done);
+  // `on_done` succeeds once `change`, or a later one, is applied.
+  void SubmitAlteration(TabletChange change, AlterationCallback on_done);
 
   // Called after the tablet has applied the command at `index`.
   void OnApplied(LogIndex index, Timestamp timestamp, std::string_view row_errors);
@@ -104,9 +113,7 @@ class WritePipeline {
   };
 
   struct Alteration {
-    schema::SchemaRef schema;
-    uint64_t history_retention_ms = 0;
-    TabletId dropped_tablet_id;
+    TabletChange change;
     AlterationCallback on_done;
     LogIndex index = 0;  // Once it is proposed.
   };
@@ -127,6 +134,7 @@ class WritePipeline {
   // Returns false if the evaluation of `write` must wait, and then arranges to resume.
   bool TryReserveEvaluation(const Write& write);
   void ProcessAlteration();
+  absl::StatusOr<TabletCommand> MakeAlterationCommand(const TabletChange& change) const;
 
   // Answers, or attaches to its earlier attempt, a write at the head of the queue that must not be
   // executed. Returns whether it did.
