@@ -198,6 +198,7 @@ absl::Status DamageScenarios::LoseMasterMajority() {
 
 absl::Status DamageScenarios::RebuildMasterGroup() {
   client::ClientCore& core = workloads_.GetFirstCore();
+  bool has_injected_fault = false;
   const auto recover_masters = [&] {
     absl::Status fault_status;
     const auto recovery = context_.WaitForResult<absl::StatusOr<MasterRecoveryResult>>(
@@ -205,13 +206,18 @@ absl::Status DamageScenarios::RebuildMasterGroup() {
           core.RecoverMasters(ListLostIdentities(cluster_), /*is_dry_run=*/false, 2min, on_done);
           // A tablet server restarts during the survey or the bans, so the operator repeats them.
           if (!context_.random().GenerateBool()) return;
+          has_injected_fault = true;
           fault_status = context_.RunFor(context_.random().GenerateDuration(100us, 100ms));
           ChooseServers(cluster_.tservers(), 1).front()->node.Crash(CrashKind::kPowerLoss);
         });
     NYALA_RETURN_IF_ERROR(fault_status);
     return recovery.status();
   };
-  NYALA_RETURN_IF_ERROR(context_.PollUntilOk(recover_masters, 1s, 2min));
+  if (absl::Status status = recover_masters(); !status.ok()) {
+    if (!has_injected_fault) return status;
+    NYALA_RETURN_IF_ERROR(context_.RunFor(1s));
+    NYALA_RETURN_IF_ERROR(context_.PollUntilOk(recover_masters, 1s, 2min));
+  }
   for (const std::string& address : cluster_.GetMasterAddresses()) {
     const auto add_master = [&]() -> absl::Status {
       const auto is_added = context_.WaitForResult<absl::StatusOr<bool>>(
