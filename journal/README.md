@@ -94,6 +94,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [The late write of a superseded Flink or Spark attempt overwrote newer rows](decisions/superseded-attempts.md)
 - [What grows in 15 minutes of ingest](decisions/sustained-ingest.md)
 - [Creating 2,000,000 tablets](decisions/tablet-creation.md)
+- [Tablets are found by their bounds](decisions/tablet-lookup.md)
 - [Mutual TLS](decisions/tls.md)
 - [Version columns, scans of changes, and backups](decisions/versions-and-changes.md)
 - [The write-ahead log: torn tails, recycling and prewriting](decisions/wal-design.md)

@@ -10,7 +10,7 @@ namespace nyala::raft {
 // The copy includes what the member has acknowledged, such as the seal of a tablet that it has
 // deleted since.
 void Group::OrderCopy(const Progress& progress, BootId boot_id) {
-  CopyOrder order{
+  CopyRequest order{
       .boot_id = boot_id,
       .minimum_index = std::max({log_.base_index(), progress.id.added_index, progress.match_index}),
       .preferred_source_id = self_.server_id};

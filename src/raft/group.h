@@ -71,7 +71,7 @@ class Group {
 
   SnapshotPosition GetAppliedPosition() const;
 
-  // Inputs. CopyOrder is for the host, which also checks the recipient.
+  // Inputs. CopyRequest is for the host, which also checks the recipient.
 
   void Receive(const ReplicaId& sender, Term term, const Message& message);
   void OnDeadline();
@@ -191,12 +191,14 @@ class Group {
 
  private:
   // The entries up to `index`, and the fences of the rounds up to `round`.
-  struct Milestone {
+  struct ReplicationPosition {
     LogIndex index = 0;
     uint64_t round = 0;
 
-    bool Covers(Milestone other) const { return index >= other.index && round >= other.round; }
-    void Include(Milestone other) {
+    bool Covers(ReplicationPosition other) const {
+      return index >= other.index && round >= other.round;
+    }
+    void Include(ReplicationPosition other) {
       *this = {std::max(index, other.index), std::max(round, other.round)};
     }
   };
@@ -205,8 +207,8 @@ class Group {
   struct Progress {
     enum class State : uint8_t { kProbeDue, kProbeSent, kStreaming };
 
-    bool HasSynced(Milestone milestone) const {
-      return Milestone{match_index, confirmed_round}.Covers(milestone);
+    bool HasSynced(ReplicationPosition position) const {
+      return ReplicationPosition{match_index, confirmed_round}.Covers(position);
     }
 
     ReplicaId id;
@@ -215,8 +217,8 @@ class Group {
     LogIndex sent_commit_index = 0;
     LogIndex sent_replicated_index = 0;
     uint64_t confirmed_round = 0;
-    Milestone witness_request;  // What the member has been asked to have witnessed.
-    Milestone witnessed;
+    ReplicationPosition witness_request;  // What the member has been asked to have witnessed.
+    ReplicationPosition witnessed;
     // A missing replica is ordered to copy once `copy_round` is confirmed.
     uint64_t copy_round = 0;
     BootId copy_boot_id;
@@ -236,9 +238,9 @@ class Group {
     Timestamp fence = 0;  // The highest of this term, since a round confirms all earlier ones.
     uint64_t last_fence_round = 0;  // The last round that was requested.
     uint64_t fenced_round = 0;
-    // Non-zero while a majority has `awaited_milestone`, and no large quorum.
+    // Non-zero while a majority has `awaited_position`, and no large quorum.
     uint64_t wait_id = 0;
-    Milestone awaited_milestone;
+    ReplicationPosition awaited_position;
     uint32_t witness_tick_count = 0;
     bool is_round_requested = false;
     absl::InlinedVector<Progress, 3> progress;  // Parallel to the active members.
@@ -265,7 +267,7 @@ class Group {
   void Handle(const ReplicaId& sender, const StepDownNotice& notice);
   void Handle(const ReplicaId&, const TermNotice&) {}
   void Handle(const ReplicaId&, const RemovalNotice&) {}
-  void Handle(const ReplicaId&, const CopyOrder&) {}
+  void Handle(const ReplicaId&, const CopyRequest&) {}
 
   // election.cc
   bool CanCampaign() const;
@@ -317,9 +319,9 @@ class Group {
   void Handle(const ReplicaId& sender, const ConfirmAck& ack);
 
   // witnessing.cc
-  Milestone GetDurableMilestone() const;
+  ReplicationPosition GetDurablePosition() const;
   bool AwaitsDurableQuorum() const;
-  bool IsOnLargeQuorum(Milestone milestone) const;
+  bool IsOnLargeQuorum(ReplicationPosition position) const;
   void UpdateWitnessing();
   void BeginStragglerWait();
   void SendWitnessRequests();

@@ -98,7 +98,7 @@ struct MissingReplicaNotice {
 
 // The recipient needs a copy that reaches at least `minimum_index`. It may create the replica only
 // during boot `boot_id`, which the leader learned before its last confirmation round.
-struct CopyOrder {
+struct CopyRequest {
   BootId boot_id;
   LogIndex minimum_index = 0;
   ServerId preferred_source_id;
@@ -129,7 +129,7 @@ struct WitnessAck {
 using Message =
     std::variant<VoteRequest, VoteGrant, ElectionPrompt, AppendRequest, AppendAck, AppendRejection,
                  ConfirmRequest, ConfirmAck, TimeoutNow, StepDownNotice, LeaderCheck, TermNotice,
-                 RemovalNotice, MissingReplicaNotice, CopyOrder, CopyFailureNotice, CopyStartNotice,
-                 WitnessRequest, WitnessAck>;
+                 RemovalNotice, MissingReplicaNotice, CopyRequest, CopyFailureNotice,
+                 CopyStartNotice, WitnessRequest, WitnessAck>;
 
 }  // namespace nyala::raft

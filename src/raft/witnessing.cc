@@ -8,27 +8,27 @@
 
 namespace nyala::raft {
 
-Group::Milestone Group::GetDurableMilestone() const {
+Group::ReplicationPosition Group::GetDurablePosition() const {
   return {commit_index_, leader_->fenced_round};
 }
 
 bool Group::AwaitsDurableQuorum() const {
-  return !GetDurableMilestone().Covers({log_.last_index(), leader_->last_fence_round});
+  return !GetDurablePosition().Covers({log_.last_index(), leader_->last_fence_round});
 }
 
-bool Group::IsOnLargeQuorum(Milestone milestone) const {
+bool Group::IsOnLargeQuorum(ReplicationPosition position) const {
   return GetActiveConfiguration().HasLargeQuorum(
-      [&](size_t member_index) { return leader_->progress[member_index].HasSynced(milestone); });
+      [&](size_t member_index) { return leader_->progress[member_index].HasSynced(position); });
 }
 
 // A wait also runs while witnesses are asked, and then shows whether the server is still late.
 void Group::UpdateWitnessing() {
   StragglerTracker& stragglers = environment_.GetStragglerTracker();
-  if (leader_->wait_id != 0 && IsOnLargeQuorum(leader_->awaited_milestone)) {
+  if (leader_->wait_id != 0 && IsOnLargeQuorum(leader_->awaited_position)) {
     stragglers.EndWait(std::exchange(leader_->wait_id, 0));
     for (const Progress& progress : leader_->progress) {
       const ServerId server_id = progress.id.server_id;
-      if (stragglers.IsOverdue(server_id) && progress.HasSynced(leader_->awaited_milestone)) {
+      if (stragglers.IsOverdue(server_id) && progress.HasSynced(leader_->awaited_position)) {
         stragglers.RecordTimelyAnswer(server_id, environment_.GetTime());
       }
     }
@@ -50,9 +50,9 @@ void Group::UpdateWitnessing() {
 void Group::BeginStragglerWait() {
   const LogIndex majority_index = GetActiveConfiguration().GetQuorumValue(
       [&](size_t member_index) { return leader_->progress[member_index].match_index; });
-  leader_->awaited_milestone = {majority_index >= leader_->term_start_index ? majority_index : 0,
-                                std::min(leader_->confirmed_round, leader_->last_fence_round)};
-  if (!GetDurableMilestone().Covers(leader_->awaited_milestone)) {
+  leader_->awaited_position = {majority_index >= leader_->term_start_index ? majority_index : 0,
+                               std::min(leader_->confirmed_round, leader_->last_fence_round)};
+  if (!GetDurablePosition().Covers(leader_->awaited_position)) {
     leader_->wait_id = environment_.BeginStragglerWait();
   }
 }
@@ -60,14 +60,14 @@ void Group::BeginStragglerWait() {
 void Group::OnStragglerWaitExpired(uint64_t wait_id) {
   if (!is_leader() || leader_->wait_id != wait_id) return;
   leader_->wait_id = 0;
-  const Milestone milestone = leader_->awaited_milestone;
-  if (IsOnLargeQuorum(milestone)) return;
+  const ReplicationPosition position = leader_->awaited_position;
+  if (IsOnLargeQuorum(position)) return;
   StragglerTracker& stragglers = environment_.GetStragglerTracker();
   for (const Progress& progress : leader_->progress) {
     // A voter that was not sent the entries, such as one that awaits a copy, says nothing about its
     // server.
-    if (progress.HasSynced(milestone) || progress.state != Progress::State::kStreaming ||
-        progress.next_index <= milestone.index || !GetActiveConfiguration().IsVoter(progress.id)) {
+    if (progress.HasSynced(position) || progress.state != Progress::State::kStreaming ||
+        progress.next_index <= position.index || !GetActiveConfiguration().IsVoter(progress.id)) {
       continue;
     }
     const ServerId server_id = progress.id.server_id;
@@ -79,9 +79,9 @@ void Group::OnStragglerWaitExpired(uint64_t wait_id) {
 void Group::SendWitnessRequests() {
   for (Progress& progress : leader_->progress) {
     const bool is_streaming = progress.state == Progress::State::kStreaming;
-    const Milestone sent{is_streaming ? progress.next_index - 1 : progress.match_index,
-                         leader_->last_fence_round};
-    progress.witness_request.Include(GetDurableMilestone());
+    const ReplicationPosition sent{is_streaming ? progress.next_index - 1 : progress.match_index,
+                                   leader_->last_fence_round};
+    progress.witness_request.Include(GetDurablePosition());
     if (progress.witness_request.Covers(sent) || !GetActiveConfiguration().IsVoter(progress.id) ||
         !environment_.IsReachable(progress.id.server_id)) {
       continue;

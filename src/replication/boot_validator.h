@@ -33,8 +33,8 @@ class BootValidator {
 
   // Checks that `history` contains the last witnessed position that `server_id` has announced, and
   // if so, remembers the new one.
-  virtual proto::HistoryVerdict CheckBootHistory(ServerId server_id,
-                                                 const proto::BootHistory& history) = 0;
+  virtual proto::HistoryCheckResult CheckBootHistory(ServerId server_id,
+                                                     const proto::BootHistory& history) = 0;
 
   // An operator has declared the server lost for good, so this boot does not wait for it as a
   // witness, and bans it. A rollback that only such witnesses could expose then goes unnoticed.

@@ -4,7 +4,9 @@
 
 #include "absl/strings/str_format.h"
 #include "base/coding.h"
-#include "proto/tserver.pb.h"
+#include "proto/tserver_read.pb.h"
+#include "proto/tserver_scan.pb.h"
+#include "proto/tserver_write.pb.h"
 
 namespace nyala::rpc {
 namespace {

@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
-#include "proto/tserver.pb.h"
+#include "proto/tserver_write.pb.h"
 
 namespace nyala::rpc {
 

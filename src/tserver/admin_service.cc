@@ -6,7 +6,7 @@
 #include "absl/strings/str_cat.h"
 #include "base/check.h"
 #include "base/coding.h"
-#include "proto/tserver.pb.h"
+#include "proto/tserver_admin.pb.h"
 #include "replication/log/data_directory.h"
 #include "tserver/table_info_cache.h"
 #include "tserver/tablet.h"

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "absl/strings/str_cat.h"
-#include "proto/tserver.pb.h"
+#include "proto/tserver_admin.pb.h"
 #include "runtime/scheduler.h"
 #include "tserver/tablet.h"
 #include "tserver/tablet_errors.h"

@@ -9,7 +9,7 @@
 
 #include "absl/container/inlined_vector.h"
 #include "absl/strings/str_cat.h"
-#include "proto/tserver.pb.h"
+#include "proto/tserver_read.pb.h"
 #include "schema/row.h"
 #include "tserver/tablet.h"
 #include "tserver/tablet_call.h"

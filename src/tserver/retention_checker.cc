@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/container/btree_map.h"
+#include "proto/tserver_read.pb.h"
 #include "tserver/tablet.h"
 
 namespace nyala::tserver {

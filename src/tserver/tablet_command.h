@@ -9,7 +9,6 @@
 #include "base/ids.h"
 #include "base/shared_buffer.h"
 #include "base/task_attempt.h"
-#include "proto/tserver.pb.h"
 #include "schema/schema.h"
 
 namespace nyala::tserver {

@@ -5,7 +5,8 @@
 #include <map>
 
 #include "absl/strings/str_cat.h"
-#include "proto/tserver.pb.h"
+#include "proto/tserver_admin.pb.h"
+#include "proto/tserver_read.pb.h"
 
 namespace nyala::client {
 namespace {

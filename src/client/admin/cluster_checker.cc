@@ -8,7 +8,7 @@
 #include "absl/strings/str_cat.h"
 #include "client/admin/checksum_verifier.h"
 #include "client/admin/tablet_health.h"
-#include "diagnosis/verdict.h"
+#include "diagnosis/health_summary.h"
 #include "rpc/degradation.h"
 
 namespace nyala::client {
@@ -261,7 +261,7 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
     cluster_.set_under_replicated_count(health_.under_replicated_count + health_.unavailable_count);
     cluster_.clear_lagging_count();
     cluster_.set_moving_count(std::max(cluster_.moving_count(), count_findings(State::kMoving)));
-    diagnosis::Verdict verdict = diagnosis::AssessCluster(cluster_);
+    diagnosis::HealthSummary verdict = diagnosis::AssessCluster(cluster_);
     if (const uint64_t count = health_.checksum_mismatch_count; count != 0) {
       verdict.AddFinding(diagnosis::FindingKind::kChecksumMismatch,
                          absl::StrCat("the replicas of ", count, " tablets differ"));
@@ -276,12 +276,12 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
 
   void Fail(const absl::Status& status) {
     if (absl::IsUnauthenticated(status)) health_.refusal = status;
-    diagnosis::Verdict verdict;
+    diagnosis::HealthSummary verdict;
     verdict.AddFinding(diagnosis::FindingKind::kNoLeaderMaster, std::string(status.message()));
     ReportVerdict(verdict);
   }
 
-  void ReportVerdict(const diagnosis::Verdict& verdict) {
+  void ReportVerdict(const diagnosis::HealthSummary& verdict) {
     health_.state = verdict.GetState();
     health_.is_healthy = health_.state <= HealthState::kWarning;
     health_.findings = verdict.ListFindings();

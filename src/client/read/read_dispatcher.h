@@ -9,6 +9,7 @@
 
 #include "client/read/term_query.h"
 #include "client/routing/tablet_dispatcher.h"
+#include "proto/tserver_read.pb.h"
 
 namespace nyala::client {
 

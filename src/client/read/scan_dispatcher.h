@@ -9,6 +9,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "client/read/scan_plan.h"
 #include "client/routing/tablet_dispatcher.h"
+#include "proto/tserver_scan.pb.h"
 
 namespace nyala::client {
 

@@ -7,6 +7,7 @@
 #include "base/callback_guard.h"
 #include "client/read/snapshot_validation.h"
 #include "client/rows/value_format.h"
+#include "proto/tserver_read.pb.h"
 
 namespace nyala::client {
 namespace {

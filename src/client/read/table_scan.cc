@@ -12,6 +12,7 @@
 #include "client/read/scan_cursor.h"
 #include "client/read/scan_planner.h"
 #include "client/rows/value_format.h"
+#include "proto/tserver_scan.pb.h"
 
 namespace nyala::client {
 namespace {

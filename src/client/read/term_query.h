@@ -7,7 +7,7 @@
 #include "absl/functional/any_invocable.h"
 #include "client/core_context.h"
 #include "client/routing/tablet.h"
-#include "proto/tserver.pb.h"
+#include "proto/tserver_read.pb.h"
 
 namespace nyala::client {
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/routing/tablet_dispatcher.h"
+#include "proto/tserver_read.pb.h"
 
 namespace nyala::client {
 

@@ -4,6 +4,7 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "absl/strings/str_cat.h"
+#include "proto/tserver_read.pb.h"
 
 namespace nyala::client {
 namespace {

@@ -8,6 +8,7 @@
 #include "client/routing/timestamp_dispatcher.h"
 #include "client/write/write_dispatcher.h"
 #include "client/write/write_tracker.h"
+#include "proto/tserver_write.pb.h"
 
 namespace nyala::client {
 

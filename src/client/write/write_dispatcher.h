@@ -11,6 +11,7 @@
 #include "base/task_attempt.h"
 #include "client/routing/tablet_dispatcher.h"
 #include "client/write/write_operation.h"
+#include "proto/tserver_write.pb.h"
 
 namespace nyala::client {
 

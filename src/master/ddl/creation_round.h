@@ -7,7 +7,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "master/master_context.h"
-#include "proto/tserver.pb.h"
+#include "proto/tserver_admin.pb.h"
 
 namespace nyala::master {
 

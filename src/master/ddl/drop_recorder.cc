@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "master/ddl/tablet_alterer.h"
+#include "proto/tserver_admin.pb.h"
 
 namespace nyala::master {
 

@@ -10,10 +10,10 @@ constexpr size_t kReplicasPerCall = 64;
 
 }  // namespace
 
-InventoryVerdict FindGarbageReplicas(const Catalog& catalog, const ServerView& server,
-                                     size_t max_deletion_count,
-                                     const absl::btree_set<TabletId>& retained_ids) {
-  InventoryVerdict verdict;
+InventoryCheckResult FindGarbageReplicas(const Catalog& catalog, const ServerView& server,
+                                         size_t max_deletion_count,
+                                         const absl::btree_set<TabletId>& retained_ids) {
+  InventoryCheckResult verdict;
   for (const TabletId tablet_id : server.unlisted_ids) {
     if (std::cmp_equal(verdict.request.deletions_size(), max_deletion_count)) break;
     const Tablet* tablet = catalog.tablets().Find(tablet_id);
@@ -73,7 +73,7 @@ void GarbageCollector::RunStep() {
       budget -= std::min(budget, server->unlisted_ids.size() + kReplicasPerCall);
 
     const size_t max_count = context_.options.batch_tablet_count;
-    const InventoryVerdict verdict =
+    const InventoryCheckResult verdict =
         FindGarbageReplicas(context_.catalog, *server, max_count, retained_ids);
     const size_t deletion_count = verdict.request.deletions_size();
     if (deletion_count == 0 && !verdict.has_undecided_replica) {

@@ -4,11 +4,11 @@
 #include "absl/container/btree_map.h"
 #include "master/ddl/drop_recorder.h"
 #include "master/master_context.h"
-#include "proto/tserver.pb.h"
+#include "proto/tserver_admin.pb.h"
 
 namespace nyala::master {
 
-struct InventoryVerdict {
+struct InventoryCheckResult {
   proto::DeleteReplicasRequest request;
   // A replica is retained, or was added by a configuration that the catalog does not have yet.
   bool has_undecided_replica = false;
@@ -16,9 +16,9 @@ struct InventoryVerdict {
 
 // The proof is a sealed drop, or a committed configuration that is newer than the replica and
 // leaves it out. A tablet that the catalog has never known is left alone.
-InventoryVerdict FindGarbageReplicas(const Catalog& catalog, const ServerView& server,
-                                     size_t max_deletion_count,
-                                     const absl::btree_set<TabletId>& retained_ids = {});
+InventoryCheckResult FindGarbageReplicas(const Catalog& catalog, const ServerView& server,
+                                         size_t max_deletion_count,
+                                         const absl::btree_set<TabletId>& retained_ids = {});
 
 // Works from inventories, so it keeps no record of deletions, and a server that returns after any
 // time is cleaned up.

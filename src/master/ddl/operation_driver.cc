@@ -5,6 +5,7 @@
 #include "master/ddl/range_sealer.h"
 #include "master/ddl/tablet_alterer.h"
 #include "master/ddl/tablet_creator.h"
+#include "proto/tserver_admin.pb.h"
 
 namespace nyala::master {
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/release.h"
+#include "proto/tserver_admin.pb.h"
 
 namespace nyala::master {
 namespace {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "master/ddl/operation_driver.h"
-#include "proto/tserver.pb.h"
+#include "proto/tserver_admin.pb.h"
 
 namespace nyala::master {
 

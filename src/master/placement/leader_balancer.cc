@@ -143,7 +143,7 @@ void LeaderBalancer::CompareServerPair(const ServerView& source, const ServerVie
 
 bool LeaderBalancer::MayGainLeaderships(const ServerView& server) const {
   // The repair planner moves leaderships off a server with a cut link.
-  return server.cut_links.empty() && server.leadership_backoff.HasEnded(view_.running_time()) &&
+  return server.link_failures.empty() && server.leadership_backoff.HasEnded(view_.running_time()) &&
          counts_.GetLastLossTime(server.id) <= view_.running_time() - kVerdictDelay;
 }
 

@@ -162,7 +162,7 @@ ReplacementTarget Placer::ChooseReplacementTarget(TabletId tablet_id, ServerId o
       no_target.lacks_space = true;
       return std::nullopt;
     }
-    if (view_.FindCutLink(tablet_id, node.server->id) != nullptr) {
+    if (view_.FindLinkFailure(tablet_id, node.server->id) != nullptr) {
       if (!node.server->inventory.contains(tablet_id)) {
         no_target.unreachable_ids.push_back(node.server->id);
       }
@@ -226,7 +226,7 @@ std::optional<BalancingMove> Placer::FindBalancingMove(TabletId tablet_id) {
       if (!node.accepts_replicas || candidate.node_index == source_index ||
           node.incoming_count >= move_limit || candidate.conflict_score > source_conflict_score ||
           !space_.HasRoom(candidate.node_index, data_bytes) ||
-          view_.FindCutLink(tablet_id, node.server->id) != nullptr) {
+          view_.FindLinkFailure(tablet_id, node.server->id) != nullptr) {
         return std::nullopt;
       }
       const bool is_required =

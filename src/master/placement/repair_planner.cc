@@ -203,17 +203,17 @@ RepairPlanner::Diagnosis RepairPlanner::DiagnoseTablet(TabletId tablet_id,
     if (server == nullptr) continue;
     if (server->mode == proto::SERVER_MODE_DRAINING) draining_id = server->id;
     has_intact_voter |= server->IsLive() && !server->corrupt_tablet_ids.contains(tablet_id);
-    const CutLink* cut_link = view_.FindCutLink(tablet_id, server->id);
+    const LinkFailure* link_failure = view_.FindLinkFailure(tablet_id, server->id);
     if (server->IsLive() && server->id == failed_id) {
       if (!lost_id) lost_id = failed_id;
-    } else if (server->IsLive() && cut_link == nullptr) {
+    } else if (server->IsLive() && link_failure == nullptr) {
       ++live_count;
     } else if (server->mode == proto::SERVER_MODE_MAINTENANCE &&
                server->state != ServerState::kLost) {
       has_voter_in_maintenance = true;
     } else if (server->state == ServerState::kDead || server->state == ServerState::kLost) {
       lost_id = server->id;
-    } else if (cut_link != nullptr && cut_link->is_past_repair_delay && !lost_id) {
+    } else if (link_failure != nullptr && link_failure->is_past_repair_delay && !lost_id) {
       lost_id = server->id;
     }
   }
@@ -376,7 +376,7 @@ bool RepairPlanner::PlanReplacement(TabletId tablet_id, bool is_repair,
   }
   if (!target_id) {
     // Under a leader that reaches it, the old voter needs no replacement.
-    if (view_.FindCutLink(tablet_id, diagnosis.old_server_id) != nullptr) {
+    if (view_.FindLinkFailure(tablet_id, diagnosis.old_server_id) != nullptr) {
       PlanTransfer(tablet_id, {diagnosis.old_server_id});
     }
     SetCondition(tablet_id, lacks_space ? TabletCondition::kNoSpace : TabletCondition::kNoTarget);
@@ -410,10 +410,10 @@ void RepairPlanner::PlanTransfer(TabletId tablet_id, const ServerIds& unreachabl
         !server->AcceptsReplicas() || server->IsDegraded() ||
         server->corrupt_tablet_ids.contains(tablet_id) ||
         server->id == view_.FindFailedVoter(tablet_id) ||
-        view_.FindCutLink(tablet_id, server->id) != nullptr) {
+        view_.FindLinkFailure(tablet_id, server->id) != nullptr) {
       continue;
     }
-    const auto is_reachable = [&](ServerId id) { return !server->cut_links.contains(id); };
+    const auto is_reachable = [&](ServerId id) { return !server->link_failures.contains(id); };
     if (std::ranges::any_of(unreachable_ids, is_reachable) &&
         std::ranges::all_of(
             members, [&](const Member& other) { return is_reachable(other.id.server_id); })) {

@@ -10,7 +10,7 @@
 #include "master/audit_log.h"
 #include "master/recovery/catalog_reconciliation.h"
 #include "master/recovery/server_survey.h"
-#include "proto/tserver.pb.h"
+#include "proto/tserver_admin.pb.h"
 #include "replication/quarantine.h"
 
 namespace nyala::master {

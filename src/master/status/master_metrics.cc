@@ -6,7 +6,7 @@
 
 namespace nyala::master {
 
-MetricValues GetVerdictMetrics(const diagnosis::Verdict& verdict) {
+MetricValues GetHealthMetrics(const diagnosis::HealthSummary& verdict) {
   MetricValues values = {{"cluster_health_state", static_cast<int64_t>(verdict.GetState())}};
   for (size_t index = 0; index < diagnosis::kFindingKindCount; ++index) {
     const auto kind = static_cast<diagnosis::FindingKind>(index);

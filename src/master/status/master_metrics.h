@@ -2,14 +2,14 @@
 #pragma once
 
 #include "base/metrics.h"
-#include "diagnosis/verdict.h"
+#include "diagnosis/health_summary.h"
 #include "master/catalog/catalog.h"
 #include "master/master_context.h"
 #include "master/placement/repair_planner.h"
 
 namespace nyala::master {
 
-MetricValues GetVerdictMetrics(const diagnosis::Verdict& verdict);
+MetricValues GetHealthMetrics(const diagnosis::HealthSummary& verdict);
 MetricValues GetTableMetrics(const Catalog& catalog, const RepairPlanner& planner);
 
 // `planner` is null unless this master leads. Only the leader reports the health of tablets, so

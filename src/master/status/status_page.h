@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/http_message.h"
-#include "diagnosis/verdict.h"
+#include "diagnosis/health_summary.h"
 #include "master/master_context.h"
 #include "master/placement/repair_planner.h"
 #include "master/status/activity_surveyor.h"
@@ -15,8 +15,9 @@ namespace nyala::master {
 
 struct PageInput {
   const MasterContext& context;
-  const RepairPlanner* planner;               // Null unless this master leads.
-  std::optional<diagnosis::Verdict> verdict;  // Unset if a follower's leader has not answered.
+  const RepairPlanner* planner;  // Null unless this master leads.
+  std::optional<diagnosis::HealthSummary>
+      verdict;  // Unset if a follower's leader has not answered.
   const CopyProgress& copy_progress;
   const HttpRequest& request;
   const Survey* survey;  // Of GetSurveyScope(). May be null.

@@ -58,7 +58,7 @@ void StatusService::GetVerdict(VerdictFetcher::Callback on_done) {
   } else if (!context_.host.IsActive()) {
     message = context_.host.DescribeInactivity();
   }
-  diagnosis::Verdict verdict;
+  diagnosis::HealthSummary verdict;
   verdict.AddFinding(diagnosis::FindingKind::kNoLeaderMaster, std::move(message));
   on_done(verdict);
 }
@@ -89,7 +89,7 @@ MetricValues StatusService::GetLeaderMetrics() const {
   MetricValues values =
       GetTableMetrics(context_.catalog, leader_->replica_manager.repair_planner());
   values.merge(
-      GetVerdictMetrics(diagnosis::AssessCluster(leader_->admin_service.DescribeCluster())));
+      GetHealthMetrics(diagnosis::AssessCluster(leader_->admin_service.DescribeCluster())));
   return values;
 }
 

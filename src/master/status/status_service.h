@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/http_message.h"
-#include "diagnosis/verdict.h"
+#include "diagnosis/health_summary.h"
 #include "master/leader.h"
 #include "master/status/activity_surveyor.h"
 #include "master/status/copy_progress.h"

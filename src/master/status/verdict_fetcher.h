@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "absl/functional/any_invocable.h"
-#include "diagnosis/verdict.h"
+#include "diagnosis/health_summary.h"
 #include "master/master_context.h"
 
 namespace nyala::master {
@@ -14,7 +14,7 @@ namespace nyala::master {
 class VerdictFetcher {
  public:
   // Gets no verdict if the leader has not answered.
-  using Callback = absl::AnyInvocable<void(const std::optional<diagnosis::Verdict>&)>;
+  using Callback = absl::AnyInvocable<void(const std::optional<diagnosis::HealthSummary>&)>;
 
   explicit VerdictFetcher(const MasterContext& context) : context_(context) {}
 
@@ -23,7 +23,7 @@ class VerdictFetcher {
 
  private:
   const MasterContext& context_;
-  std::optional<diagnosis::Verdict> verdict_;
+  std::optional<diagnosis::HealthSummary> verdict_;
   MonotonicTime expiry_time_;
   std::vector<Callback> waiters_;  // Of the call in progress.
 };

@@ -41,25 +41,25 @@ const char* DescribeServerState(ServerState state) {
 void ClusterView::AdvanceTime(Duration elapsed) {
   running_time_ += std::min(elapsed, 2 * options_.tick_interval);
   for (auto& [server_id, server] : servers_) UpdateState(server);
-  has_cut_links_ = false;
+  has_link_failures_ = false;
   for (auto& [server_id, server] : servers_) {
-    UpdateCutLinks(server);
-    has_cut_links_ |= !server.cut_links.empty();
+    UpdateLinkFailures(server);
+    has_link_failures_ |= !server.link_failures.empty();
   }
 }
 
-void ClusterView::UpdateCutLinks(ServerView& server) {
-  auto previous_links = std::exchange(server.cut_links, {});
+void ClusterView::UpdateLinkFailures(ServerView& server) {
+  auto previous_links = std::exchange(server.link_failures, {});
   for (const uint64_t id : server.info.unreachable_peer_ids()) {
     const ServerId peer_id(id);
     if (!server.IsLive() || !IsServerLive(peer_id)) continue;
     const auto previous = previous_links.extract(peer_id);
-    CutLink link = previous ? previous.mapped() : CutLink{running_time_};
+    LinkFailure link = previous ? previous.mapped() : LinkFailure{running_time_};
     link.is_past_repair_delay = running_time_ - link.start_time >= options_.repair_delay;
     if (!previous || link.is_past_repair_delay != previous.mapped().is_past_repair_delay) {
       RecordServerChange(server.id);
     }
-    server.cut_links.emplace(peer_id, link);
+    server.link_failures.emplace(peer_id, link);
   }
   if (!previous_links.empty()) RecordServerChange(server.id);
 }
@@ -429,11 +429,11 @@ ServerId ClusterView::FindFailedVoter(TabletId tablet_id) const {
   return entry == failed_voter_ids_.end() ? ServerId() : entry->second;
 }
 
-const CutLink* ClusterView::FindCutLink(TabletId tablet_id, ServerId server_id) const {
-  const ServerView* leader = has_cut_links_ ? FindServer(FindLiveLeader(tablet_id)) : nullptr;
+const LinkFailure* ClusterView::FindLinkFailure(TabletId tablet_id, ServerId server_id) const {
+  const ServerView* leader = has_link_failures_ ? FindServer(FindLiveLeader(tablet_id)) : nullptr;
   if (leader == nullptr) return nullptr;
-  const auto link = leader->cut_links.find(server_id);
-  return link == leader->cut_links.end() ? nullptr : &link->second;
+  const auto link = leader->link_failures.find(server_id);
+  return link == leader->link_failures.end() ? nullptr : &link->second;
 }
 
 bool ClusterView::IsTabletStable(TabletId tablet_id, const Configuration& configuration) const {

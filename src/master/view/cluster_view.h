@@ -32,7 +32,7 @@ enum class ReportState { kMissing, kUnfinished, kComplete };
 const char* DescribeServerState(ServerState state);
 
 // A live server reports that it cannot reach another live one.
-struct CutLink {
+struct LinkFailure {
   Duration start_time{};
   bool is_past_repair_delay = false;
 };
@@ -58,7 +58,8 @@ struct ServerView {
   Duration silence_start_time{};
   Duration heartbeat_time{};  // Of the last one, which an inactive server sends too.
   bool is_active = false;
-  absl::btree_map<ServerId, CutLink> cut_links;  // By the server that this one cannot reach.
+  absl::btree_map<ServerId, LinkFailure>
+      link_failures;  // By the server that this one cannot reach.
   absl::btree_set<TabletId> corrupt_tablet_ids;
   proto::Degradation degradation;
   LeadershipBackoff leadership_backoff;
@@ -172,7 +173,7 @@ class ClusterView final : public CatalogObserver {
   ServerId FindFailedVoter(TabletId tablet_id) const;
 
   // Null unless the tablet's live leader cannot reach the live server `server_id`.
-  const CutLink* FindCutLink(TabletId tablet_id, ServerId server_id) const;
+  const LinkFailure* FindLinkFailure(TabletId tablet_id, ServerId server_id) const;
 
   // Whether the tablet has a live leader, only live members, and no change that is pending or that
   // the catalog has yet to show.
@@ -223,7 +224,7 @@ class ClusterView final : public CatalogObserver {
   void UpdateAddress(ServerView& server, const proto::HeartbeatRequest& request);
   void UpdateDisk(ServerView& server, const proto::DiskStatus& disk);
   void UpdateCorruptTablets(ServerView& server);
-  void UpdateCutLinks(ServerView& server);
+  void UpdateLinkFailures(ServerView& server);
   void CountPendingChange(TabletId tablet_id, const Configuration& configuration);
   void UncountPendingChange(TabletId tablet_id);
   ServerState ComputeState(const ServerView& server) const;
@@ -245,7 +246,7 @@ class ClusterView final : public CatalogObserver {
   absl::flat_hash_map<ServerId, ServerView*> server_index_;
   absl::flat_hash_map<std::string, ServerId> address_holders_;  // The last sender from each.
   size_t unknown_server_count_ = 0;
-  bool has_cut_links_ = false;
+  bool has_link_failures_ = false;
   absl::btree_set<ServerId> unreachable_ids_;
   absl::btree_map<uint64_t, DirectoryEntry> directory_;
   uint64_t directory_counter_ = 0;

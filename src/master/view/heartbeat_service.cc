@@ -117,7 +117,7 @@ absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
   response.set_master_id(context_.host.GetServerId().value());
   *response.mutable_boot_history() = context_.host.GetBootHistory();
 
-  const proto::HistoryVerdict verdict =
+  const proto::HistoryCheckResult verdict =
       context_.catalog.lost_server_ids().contains(server_id)
           ? proto::HISTORY_ROLLED_BACK
           : context_.host.CheckBootHistory(server_id, request.boot_history());

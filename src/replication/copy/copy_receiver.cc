@@ -58,8 +58,8 @@ CopyReceiver::Request& CopyReceiver::GetRequest(TabletId tablet_id, LogIndex add
   return request;
 }
 
-void CopyReceiver::OnCopyOrder(const raft::ReplicaId& leader, const MessageHeader& header,
-                               const raft::CopyOrder& order) {
+void CopyReceiver::OnCopyRequest(const raft::ReplicaId& leader, const MessageHeader& header,
+                                 const raft::CopyRequest& order) {
   Request& request = GetRequest(header.tablet_id, header.recipient_added_index);
   if (request.added_index == header.recipient_added_index &&
       (!request.order || request.order->leader.term <= header.term)) {
@@ -83,7 +83,7 @@ bool CopyReceiver::IsNeeded(TabletId tablet_id, const Request& request) const {
   const HostedReplica* replica = FindReplica(tablet_id, request);
   if (replica != nullptr && replica->is_corrupt()) return true;
   if (!request.order) return false;
-  const raft::CopyOrder& order = request.order->details;
+  const raft::CopyRequest& order = request.order->details;
   if (replica != nullptr) return replica->group().commit_index() < order.minimum_index;
   return order.boot_id == server_state_.boot_id() && replicas_.FindReplica(tablet_id) == nullptr &&
          !replicas_.IsDeleted(tablet_id, request.added_index);

@@ -19,8 +19,8 @@ class CopyReceiver {
   CopyReceiver(ReplicaSet& replicas, storage::ExtentStore& extent_store);
 
   // The leader repeats its order for as long as it needs the copy.
-  void OnCopyOrder(const raft::ReplicaId& leader, const MessageHeader& header,
-                   const raft::CopyOrder& order);
+  void OnCopyRequest(const raft::ReplicaId& leader, const MessageHeader& header,
+                     const raft::CopyRequest& order);
 
   // Replaces the state of a corrupt replica with that of any other member.
   void RequestRestoration(const HostedReplica& replica);
@@ -33,7 +33,7 @@ class CopyReceiver {
 
   struct Order {
     Leader leader;
-    raft::CopyOrder details;
+    raft::CopyRequest details;
     MonotonicTime arrival_time;
   };
 

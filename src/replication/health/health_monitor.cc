@@ -211,7 +211,7 @@ void HealthMonitor::Evaluate() {
   for (const auto& [server_id, peer] : peers_) {
     if (liveness_.IsRunning(server_id)) reports.emplace(server_id, &peer.report);
   }
-  VerdictMap verdicts = ComputeVerdicts(self_id, reports, verdicts_);
+  DegradationStatusMap verdicts = ComputeDegradationStatuses(self_id, reports, verdicts_);
   for (const auto& [server_id, verdict] : verdicts) {
     if (verdict.has_quorum || server_id == self_id) *report.add_verdicts() = verdict.degradation;
   }
@@ -221,7 +221,7 @@ void HealthMonitor::Evaluate() {
       transport_.SendControlMessage(server_id, Channel::kHealth, sent_report_);
     }
   }
-  ApplyVerdicts(std::move(verdicts));
+  ApplyDegradationStatuses(std::move(verdicts));
   // A server that has lost its last peer receives no frame that could end its verdict.
   if (verdicts_.contains(self_id)) {
     reevaluation_timer_.Start(now + kMaxEvaluationInterval, [this] { ScheduleEvaluation(); });
@@ -320,10 +320,10 @@ proto::HealthReport HealthMonitor::CollectObservations(MonotonicTime now) {
   return report;
 }
 
-void HealthMonitor::ApplyVerdicts(VerdictMap verdicts) {
-  const VerdictMap previous = std::exchange(verdicts_, std::move(verdicts));
+void HealthMonitor::ApplyDegradationStatuses(DegradationStatusMap verdicts) {
+  const DegradationStatusMap previous = std::exchange(verdicts_, std::move(verdicts));
   const Runtime& runtime = environment_.runtime;
-  for (const VerdictMap* changed : {&previous, &std::as_const(verdicts_)}) {
+  for (const DegradationStatusMap* changed : {&previous, &std::as_const(verdicts_)}) {
     for (const auto& [server_id, verdict] : *changed) {
       PeerConnection* connection = transport_.FindConnection(server_id);
       if (connection != nullptr) connection->set_degraded(verdicts_.contains(server_id));

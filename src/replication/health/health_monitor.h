@@ -6,8 +6,8 @@
 #include <string>
 
 #include "replication/health/client_reachability.h"
+#include "replication/health/degradation_status.h"
 #include "replication/health/outlier_detector.h"
-#include "replication/health/verdicts.h"
 #include "replication/host_environment.h"
 #include "replication/liveness/liveness.h"
 #include "replication/transport/peer_transport.h"
@@ -28,7 +28,7 @@ class HealthMonitor {
   // Also makes this server relay its clients' requests.
   void Start();
 
-  const VerdictMap& verdicts() const { return verdicts_; }
+  const DegradationStatusMap& verdicts() const { return verdicts_; }
 
   // See Host.
   const std::vector<ServerId>& ListSuspectPeers();
@@ -77,7 +77,7 @@ class HealthMonitor {
   proto::Degradation::Reason ObservePeer(ServerId server_id, const Peer& peer,
                                          bool is_slowness_common) const;
   proto::HealthReport CollectObservations(MonotonicTime now);
-  void ApplyVerdicts(VerdictMap verdicts);
+  void ApplyDegradationStatuses(DegradationStatusMap verdicts);
 
   HostEnvironment& environment_;
   const ServerState& server_state_;
@@ -96,7 +96,7 @@ class HealthMonitor {
       {.min_slow_delay = 100ms, .max_slow_time = 6s, .leak_divisor = 4}};
   ClientReachability client_reachability_;
   rpc::AddressProber address_prober_;
-  VerdictMap verdicts_;
+  DegradationStatusMap verdicts_;
   std::optional<std::vector<ServerId>> suspect_ids_;  // Cached until the next evaluation.
   proto::HealthReport sent_report_;
   MonotonicTime evaluation_time_;

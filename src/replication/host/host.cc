@@ -199,8 +199,8 @@ class AssembledHost final : public Host {
 
   bool IsBootConfirmed() const override { return server_state_.is_boot_confirmed(); }
 
-  proto::HistoryVerdict CheckBootHistory(ServerId server_id,
-                                         const proto::BootHistory& history) override {
+  proto::HistoryCheckResult CheckBootHistory(ServerId server_id,
+                                             const proto::BootHistory& history) override {
     return history_checker_.CheckBootHistory(server_id, history);
   }
 
@@ -351,8 +351,8 @@ class AssembledHost final : public Host {
   }
 
   ReplicaSet::Callbacks MakeReplicaCallbacks() {
-    return {.on_copy_order =
-                [this](const auto&... arguments) { copy_receiver_.OnCopyOrder(arguments...); },
+    return {.on_copy_request =
+                [this](const auto&... arguments) { copy_receiver_.OnCopyRequest(arguments...); },
             .on_replica_corrupt =
                 [this](const HostedReplica& replica) {
                   copy_receiver_.RequestRestoration(replica);

@@ -38,8 +38,8 @@ void WaitForNewLeaders(HostEnvironment& environment, ReplicaSet& replicas,
 
 // A TimeoutNow from a slow leader would wait in the queue that makes it slow, so its followers do
 // not wait for one. The first healthy voter makes the even attempts, and the others the odd ones.
-void TakeOverLeaderships(ReplicaSet& replicas, const VerdictMap& verdicts, ServerId leader_id,
-                         int attempt_index) {
+void TakeOverLeaderships(ReplicaSet& replicas, const DegradationStatusMap& verdicts,
+                         ServerId leader_id, int attempt_index) {
   // A replica that avoids leadership may be the only link between the leader and the successor. It
   // then takes over in order to hand over.
   if (replicas.AvoidsLeaderships() &&
@@ -80,8 +80,8 @@ void TakeOverLeaderships(ReplicaSet& replicas, const VerdictMap& verdicts, Serve
 
 // Repeats while the verdict lasts: a leader that is cut off from its witnesses commits nothing, and
 // its only reachable follower may have been degraded at the first attempt.
-void ScheduleTakeover(ReplicaSet& replicas, const VerdictMap& verdicts, ServerId leader_id,
-                      int attempt_index) {
+void ScheduleTakeover(ReplicaSet& replicas, const DegradationStatusMap& verdicts,
+                      ServerId leader_id, int attempt_index) {
   const ReplicaDependencies& dependencies = replicas.dependencies();
   const Duration delay =
       (attempt_index < kFastTakeoverAttemptCount ? kMinTakeoverInterval : kSlowTakeoverInterval) +
@@ -103,7 +103,7 @@ bool DelaysMessages(const proto::Degradation& degradation) {
 
 }  // namespace
 
-bool AreAcknowledgementsLate(const VerdictMap& verdicts, ServerId server_id) {
+bool AreAcknowledgementsLate(const DegradationStatusMap& verdicts, ServerId server_id) {
   const auto verdict = verdicts.find(server_id);
   if (verdict == verdicts.end()) return false;
   const proto::Degradation& degradation = verdict->second.degradation;
@@ -123,7 +123,8 @@ void StartLeadershipHandover(HostEnvironment& environment, ReplicaSet& replicas,
                     environment.GetTime() + kTimeout, std::move(on_done));
 }
 
-void ApplyHealthVerdict(ReplicaSet& replicas, const VerdictMap& verdicts, ServerId server_id) {
+void ApplyHealthVerdict(ReplicaSet& replicas, const DegradationStatusMap& verdicts,
+                        ServerId server_id) {
   const auto verdict = verdicts.find(server_id);
   const ReplicaDependencies& dependencies = replicas.dependencies();
   if (server_id == dependencies.server_state.server_id()) {

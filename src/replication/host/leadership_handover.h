@@ -1,7 +1,7 @@
 // Moves the leaderships of a stopping or degraded server to other replicas.
 #pragma once
 
-#include "replication/health/verdicts.h"
+#include "replication/health/degradation_status.h"
 #include "replication/replicas/replica_set.h"
 
 namespace nyala::replication {
@@ -11,9 +11,10 @@ void StartLeadershipHandover(HostEnvironment& environment, ReplicaSet& replicas,
 
 // Follows a change of the verdict on `server_id`, which may be this server. `verdicts` lives as
 // long as the host.
-void ApplyHealthVerdict(ReplicaSet& replicas, const VerdictMap& verdicts, ServerId server_id);
+void ApplyHealthVerdict(ReplicaSet& replicas, const DegradationStatusMap& verdicts,
+                        ServerId server_id);
 
 // Whether the server is degraded in a way that delays its answers to a leader.
-bool AreAcknowledgementsLate(const VerdictMap& verdicts, ServerId server_id);
+bool AreAcknowledgementsLate(const DegradationStatusMap& verdicts, ServerId server_id);
 
 }  // namespace nyala::replication

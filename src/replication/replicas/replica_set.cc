@@ -33,7 +33,7 @@ bool NeedsReplica(const raft::Message& message) {
 bool IsRemovalAfterRecovery(const raft::Group& group, const MessageHeader& header,
                             const raft::Message& message) {
   const LogIndex added_index = group.self().added_index;
-  return ((std::holds_alternative<raft::CopyOrder>(message) &&
+  return ((std::holds_alternative<raft::CopyRequest>(message) &&
            added_index < header.recipient_added_index) ||
           (std::holds_alternative<raft::RemovalNotice>(message) &&
            added_index == header.recipient_added_index)) &&
@@ -187,13 +187,13 @@ void ReplicaSet::ReceiveMessage(ServerId sender_id, const MessageHeader& header,
   if (replica != nullptr && IsRemovalAfterRecovery(replica->group(), header, message)) {
     return callbacks_.on_replica_superseded(*replica);
   }
-  if (const auto* order = std::get_if<raft::CopyOrder>(&message)) {
+  if (const auto* order = std::get_if<raft::CopyRequest>(&message)) {
     // An order names a committed replica, so an earlier one on this server has been removed. Other
     // messages prove nothing: a deposed leader may address a replica that never commits.
     if (replica != nullptr && replica->group().self().added_index < header.recipient_added_index) {
       DeleteReplica(header.tablet_id, replica->group().self().added_index);
     }
-    callbacks_.on_copy_order(sender, header, *order);
+    callbacks_.on_copy_request(sender, header, *order);
   } else if (replica != nullptr &&
              replica->group().self().added_index == header.recipient_added_index) {
     replica->ReceiveMessage(sender, header.term, message);

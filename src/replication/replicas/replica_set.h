@@ -26,8 +26,8 @@ class ReplicaSet {
   // The work that replicas leave to copies and catch-up.
   struct Callbacks {
     absl::AnyInvocable<void(const raft::ReplicaId& leader, const MessageHeader&,
-                            const raft::CopyOrder&)>
-        on_copy_order;
+                            const raft::CopyRequest&)>
+        on_copy_request;
     absl::AnyInvocable<void(const HostedReplica&)> on_replica_corrupt;
     // A forced recovery has excluded the replica, which may have the only copy of some rows. The
     // callee deletes it later.

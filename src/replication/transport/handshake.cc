@@ -10,7 +10,7 @@ FeatureLevelRange GetUsableLevels(const ServerState& state) {
 }  // namespace
 
 proto::PeerHello MakeHello(const ServerState& state, ServerId recipient_id,
-                           proto::PeerHello::Verdict verdict) {
+                           proto::PeerHello::HandshakeResult verdict) {
   proto::PeerHello hello;
   hello.set_min_feature_level(GetUsableLevels(state).min);
   hello.set_max_feature_level(GetUsableLevels(state).max);
@@ -43,7 +43,7 @@ bool CheckHello(const ServerState& state, TransportCallbacks& callbacks,
                                    " has witnessed a log position that this disk lacks");
     return false;
   }
-  const proto::PeerHello::Verdict verdict = callbacks.check_hello(hello);
+  const proto::PeerHello::HandshakeResult verdict = callbacks.check_hello(hello);
   if (verdict != proto::PeerHello::ACCEPTED) {
     SendHello(MakeHello(state, sender_id, verdict), connection);
   }

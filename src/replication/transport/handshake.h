@@ -9,7 +9,7 @@
 namespace nyala::replication {
 
 proto::PeerHello MakeHello(const ServerState& state, ServerId recipient_id,
-                           proto::PeerHello::Verdict verdict = proto::PeerHello::ACCEPTED);
+                           proto::PeerHello::HandshakeResult verdict = proto::PeerHello::ACCEPTED);
 void SendHello(const proto::PeerHello& hello, rpc::FrameConnection& connection);
 
 // Checks `hello` against this server's identity, and passes it to `callbacks`. Unless it returns

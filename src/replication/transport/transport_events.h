@@ -44,7 +44,7 @@ struct ReceivedFrame {
 struct TransportCallbacks {
   // Judges the boot history in a hello from a server of this cluster. Only ACCEPTED starts a
   // session. ROLLED_BACK is sent back.
-  absl::AnyInvocable<proto::PeerHello::Verdict(const proto::PeerHello&)> check_hello;
+  absl::AnyInvocable<proto::PeerHello::HandshakeResult(const proto::PeerHello&)> check_hello;
   // A hello shows that this server's disk or memory is older than its sender has seen.
   absl::AnyInvocable<void(const std::string& reason)> on_rollback_detected;
 

@@ -24,7 +24,7 @@ HistoryChecker::HistoryChecker(HostEnvironment& environment, SharedLog& log,
       positions_(std::move(recovered_positions)),
       sync_timer_(environment.runtime.executor) {}
 
-proto::PeerHello::Verdict HistoryChecker::CheckHello(const proto::PeerHello& hello) {
+proto::PeerHello::HandshakeResult HistoryChecker::CheckHello(const proto::PeerHello& hello) {
   switch (CheckBootHistory(ServerId(hello.sender().server_id()), hello.boot_history())) {
     case proto::HISTORY_ACCEPTED:
       return proto::PeerHello::ACCEPTED;
@@ -39,8 +39,8 @@ void HistoryChecker::OnFrameReceived(ServerId server_id, const ReceivedFrame& fr
   RecordPosition(server_id, frame.boot_id, frame.witnessed_offset);
 }
 
-proto::HistoryVerdict HistoryChecker::CheckBootHistory(ServerId server_id,
-                                                       const proto::BootHistory& history) {
+proto::HistoryCheckResult HistoryChecker::CheckBootHistory(ServerId server_id,
+                                                           const proto::BootHistory& history) {
   if (history.positions().empty() || history.positions().rbegin()->boot_id() == 0 ||
       IsBanned(server_id)) {
     return proto::HISTORY_ROLLED_BACK;
@@ -52,7 +52,7 @@ proto::HistoryVerdict HistoryChecker::CheckBootHistory(ServerId server_id,
     environment_.runtime.metrics.CountEvent("rollbacks_witnessed_total");
     // Only the rollback of several machines gets a boot confirmed without a witnessed position.
     return relation == HistoryRelation::kOverridesRecord ? proto::HISTORY_DIVERGED
-                                                         : GetContradictionVerdict(history);
+                                                         : GetContradictionResult(history);
   }
   if (known.position().boot_id() != boot_id) {
     new_boots_[server_id] = MakeWitnessRecord(server_id.value(), history);

@@ -18,7 +18,7 @@ class HistoryChecker {
                  WitnessRecordMap recovered_positions);
 
   // See BootValidator::CheckBootHistory().
-  proto::HistoryVerdict CheckBootHistory(ServerId server_id, const proto::BootHistory& history);
+  proto::HistoryCheckResult CheckBootHistory(ServerId server_id, const proto::BootHistory& history);
 
   // The highest witnessed offset that this boot of the server has announced, or zero.
   uint64_t GetAnnouncedOffset(ServerId server_id, BootId boot_id) const;
@@ -39,7 +39,7 @@ class HistoryChecker {
   void AppendFullRecord();
 
   // See TransportCallbacks.
-  proto::PeerHello::Verdict CheckHello(const proto::PeerHello& hello);
+  proto::PeerHello::HandshakeResult CheckHello(const proto::PeerHello& hello);
   void OnFrameReceived(ServerId server_id, const ReceivedFrame& frame);
 
  private:

@@ -30,7 +30,7 @@ bool IsConfirmed(const proto::BootHistory& history) {
   return std::cmp_greater_equal(history.confirmed_boot_count(), history.positions_size());
 }
 
-proto::HistoryVerdict GetContradictionVerdict(const proto::BootHistory& history) {
+proto::HistoryCheckResult GetContradictionResult(const proto::BootHistory& history) {
   return IsConfirmed(history) ? proto::HISTORY_DIVERGED : proto::HISTORY_ROLLED_BACK;
 }
 

@@ -21,7 +21,7 @@ HistoryRelation CompareHistory(const proto::BootHistory& history,
 bool IsConfirmed(const proto::BootHistory& history);
 
 // The verdict for kLacksRecord.
-proto::HistoryVerdict GetContradictionVerdict(const proto::BootHistory& history);
+proto::HistoryCheckResult GetContradictionResult(const proto::BootHistory& history);
 
 // A record of the last position of `history`.
 proto::WitnessRecord MakeWitnessRecord(uint64_t server_id, const proto::BootHistory& history);

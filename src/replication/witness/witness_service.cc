@@ -63,16 +63,16 @@ void WitnessService::HandleRequest(const proto::WitnessRequest& request, rpc::Se
   pending_calls_.push_back({end_offset_, std::move(call), std::move(response)});
 }
 
-proto::HistoryVerdict WitnessService::RecordPosition(const proto::WitnessRequest& request) {
+proto::HistoryCheckResult WitnessService::RecordPosition(const proto::WitnessRequest& request) {
   const ServerId server_id(request.sender_id());
   const proto::BootHistory& history = request.boot_history();
-  const proto::HistoryVerdict verdict = history_checker_.CheckBootHistory(server_id, history);
+  const proto::HistoryCheckResult verdict = history_checker_.CheckBootHistory(server_id, history);
   if (verdict != proto::HISTORY_ACCEPTED) return verdict;
   proto::WitnessRecord& record = records_[server_id];
   // No quorum has had a position that a confirmed boot overrides.
   if (CompareHistory(history, record) == HistoryRelation::kLacksRecord) {
     environment_.runtime.metrics.CountEvent("rollbacks_witnessed_total");
-    return GetContradictionVerdict(history);
+    return GetContradictionResult(history);
   }
   const proto::LogPosition& position = *history.positions().rbegin();
   if (position.boot_id() == record.position().boot_id() &&

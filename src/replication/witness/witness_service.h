@@ -34,7 +34,7 @@ class WitnessService {
   };
 
   void HandleRequest(const proto::WitnessRequest& request, rpc::ServerCallPtr call);
-  proto::HistoryVerdict RecordPosition(const proto::WitnessRequest& request);
+  proto::HistoryCheckResult RecordPosition(const proto::WitnessRequest& request);
 
   HostEnvironment& environment_;
   SharedLog& log_;

@@ -9,6 +9,7 @@
 
 #include "absl/container/inlined_vector.h"
 #include "absl/functional/function_ref.h"
+#include "proto/tserver_scan.pb.h"
 #include "storage/tablet_view.h"
 #include "tserver/scan/prepared_scan.h"
 

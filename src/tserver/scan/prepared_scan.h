@@ -6,7 +6,7 @@
 #include <mutex>
 #include <optional>
 
-#include "proto/tserver.pb.h"
+#include "proto/tserver_scan.pb.h"
 #include "query/compiled_query.h"
 #include "rpc/rpc_server.h"
 #include "runtime/runtime.h"

@@ -1,6 +1,7 @@
 // Reads the pages of a scan that has no query.
 #include <algorithm>
 
+#include "proto/tserver_scan.pb.h"
 #include "tserver/scan/page_reader.h"
 
 namespace nyala::tserver {

@@ -6,7 +6,8 @@
 #include <memory>
 #include <utility>
 
-#include "proto/tserver.pb.h"
+#include "proto/tserver_read.pb.h"
+#include "proto/tserver_scan.pb.h"
 #include "runtime/scheduler.h"
 #include "tserver/scan/page_reader.h"
 #include "tserver/scan/query_sink.h"

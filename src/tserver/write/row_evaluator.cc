@@ -7,6 +7,7 @@
 #include "absl/strings/str_cat.h"
 #include "base/check.h"
 #include "base/units.h"
+#include "proto/tserver_write.pb.h"
 #include "schema/row.h"
 
 namespace nyala::tserver {

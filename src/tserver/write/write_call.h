@@ -7,7 +7,7 @@
 #include <string_view>
 #include <utility>
 
-#include "proto/tserver.pb.h"
+#include "proto/tserver_write.pb.h"
 #include "rpc/row_errors.h"
 #include "tserver/tablet_call.h"
 #include "tserver/tablet_command.h"

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "proto/tserver.pb.h"
+#include "proto/tserver_write.pb.h"
 #include "rpc/rpc_server.h"
 #include "tserver/server_context.h"
 #include "tserver/write/write_admission.h"

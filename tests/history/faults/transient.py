@@ -28,7 +28,7 @@ NETWORK_FAULT_NAMES = [
     "drop_outgoing",
     "drop_incoming",
     "block_port",
-    "cut_links",
+    "link_failures",
     "cut_master_links",
     "reset_connections",
     "delay_commits",
@@ -116,7 +116,7 @@ class TransientFaults:
         victim = [self._random.choice(self._cluster.server_names)]
         return self._drop_packets([(self._list_hosts(), victim)], f"tcp dport {PORT}")
 
-    def cut_links(self):
+    def link_failures(self):
         """Drops one direction between random pairs of hosts, so reachability is not transitive."""
         pairs = [self._random.sample(self._list_hosts(), 2) for _ in range(12)]
         return self._drop_packets([([source], [destination]) for source, destination in pairs])

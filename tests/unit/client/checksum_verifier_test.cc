@@ -1,7 +1,8 @@
 // The checksum comparison, against servers that give scripted digests.
 #include "client/admin/checksum_verifier.h"
 
-#include "proto/tserver.pb.h"
+#include "proto/tserver_admin.pb.h"
+#include "proto/tserver_read.pb.h"
 #include "rpc/rpc_server.h"
 #include "unit/client/simulated_cluster_fixture.h"
 

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "diagnosis/activity.h"
-#include "diagnosis/verdict.h"
+#include "diagnosis/health_summary.h"
 
 namespace nyala::diagnosis {
 namespace {
@@ -16,12 +16,12 @@ constexpr int64_t kSecondsPerDay = 86'400;
 TEST(VerdictTest, KindsAreOrderedBySeverityAndHaveANextStep) {
   HealthState previous_state = HealthState::kUnavailable;
   for (size_t index = 0; index < kFindingKindCount; ++index) {
-    Verdict verdict;
-    verdict.AddFinding(static_cast<FindingKind>(index), "message");
-    EXPECT_LE(verdict.GetState(), previous_state);
-    EXPECT_GT(verdict.GetState(), HealthState::kHealthy);
-    EXPECT_THAT(verdict.ListFindings().at(0).next_step, testing::EndsWith("."));
-    previous_state = verdict.GetState();
+    HealthSummary summary;
+    summary.AddFinding(static_cast<FindingKind>(index), "message");
+    EXPECT_LE(summary.GetState(), previous_state);
+    EXPECT_GT(summary.GetState(), HealthState::kHealthy);
+    EXPECT_THAT(summary.ListFindings().at(0).next_step, testing::EndsWith("."));
+    previous_state = summary.GetState();
   }
 }
 
@@ -40,10 +40,10 @@ TEST(VerdictTest, CertificateIsAWarningForThirtyDaysAndThenAFailure) {
 TEST(VerdictTest, ThousandsOfUnreachableServersGiveAFewFindings) {
   proto::GetClusterStatusResponse cluster;
   for (int index = 0; index < 3000; ++index) cluster.add_tservers();
-  const Verdict verdict = AssessCluster(cluster);
-  EXPECT_EQ(verdict.CountFindings(FindingKind::kUnreachableServer), 3000);
-  EXPECT_EQ(verdict.ListFindings().size(), 6);
-  EXPECT_THAT(verdict.ListFindings().back().message, testing::HasSubstr("2995 more"));
+  const HealthSummary summary = AssessCluster(cluster);
+  EXPECT_EQ(summary.CountFindings(FindingKind::kUnreachableServer), 3000);
+  EXPECT_EQ(summary.ListFindings().size(), 6);
+  EXPECT_THAT(summary.ListFindings().back().message, testing::HasSubstr("2995 more"));
 }
 
 TEST(VerdictTest, OnlyALastingDegradationIsAFinding) {

@@ -21,7 +21,7 @@ class ClusterViewTest : public ::testing::Test {
 
   ServerState GetState(ServerId server_id) { return view_.FindServer(server_id)->state; }
 
-  InventoryVerdict FindGarbage(ServerId server_id) {
+  InventoryCheckResult FindGarbage(ServerId server_id) {
     return FindGarbageReplicas(model_.catalog, *view_.FindServer(server_id), 100);
   }
 
@@ -151,7 +151,7 @@ TEST_F(ClusterViewTest, ExcludedReplicaIsGarbageWhenItsServerReturns) {
   model_.AddLearner(repair);
   EXPECT_EQ(FindGarbage(follower_id_).request.deletions_size(), 0);
   model_.CompleteReplacement(repair);
-  const InventoryVerdict verdict = FindGarbage(follower_id_);
+  const InventoryCheckResult verdict = FindGarbage(follower_id_);
   ASSERT_EQ(verdict.request.deletions_size(), 1);
   EXPECT_EQ(verdict.request.deletions(0).excluding_configuration().index(), 2);
   EXPECT_EQ(FindGarbage(new_id).request.deletions_size(), 0);
@@ -164,7 +164,7 @@ TEST_F(ClusterViewTest, ReplicaThatIsAheadOfTheCatalogIsNotGarbage) {
   newer.members.push_back({{new_id, 7}, Role::kLearner});
   model_.ReportReplica(new_id, tablet_id_, newer);
   model_.ReportReplica(new_id, TabletId(1000), newer);
-  const InventoryVerdict verdict = FindGarbage(new_id);
+  const InventoryCheckResult verdict = FindGarbage(new_id);
   EXPECT_EQ(verdict.request.deletions_size(), 0);
   EXPECT_TRUE(verdict.has_undecided_replica);
 }

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "proto/tserver.pb.h"
+#include "proto/tserver_read.pb.h"
 #include "unit/master/model/table_requests.h"
 #include "unit/master_cluster/test_cluster.h"
 

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "diagnosis/verdict.h"
+#include "diagnosis/health_summary.h"
 #include "unit/master/model/table_requests.h"
 #include "unit/master_cluster/test_cluster.h"
 

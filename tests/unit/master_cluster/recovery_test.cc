@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "proto/tserver.pb.h"
+#include "proto/tserver_read.pb.h"
 #include "replication/proto_conversion.h"
 #include "replication/replicas/hosted_replica.h"
 #include "unit/master/model/table_requests.h"

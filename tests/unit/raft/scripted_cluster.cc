@@ -30,7 +30,7 @@ constexpr std::array<const char*, std::variant_size_v<Message>> kMessageFormats 
     "TermNotice",
     "RemovalNotice",
     "MissingReplicaNotice boot",
-    "CopyOrder boot minimum_index source",
+    "CopyRequest boot minimum_index source",
     "CopyFailureNotice",
     "CopyStartNotice",
     "WitnessRequest round fence",

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "absl/strings/str_cat.h"
+#include "proto/tserver_write.pb.h"
 
 namespace nyala::rpc {
 namespace {

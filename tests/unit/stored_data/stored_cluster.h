@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "proto/tserver.pb.h"
+#include "proto/tserver_write.pb.h"
 #include "replication/host.h"
 #include "unit/client/simulated_cluster_fixture.h"
 

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "absl/strings/str_cat.h"
+#include "proto/tserver_write.pb.h"
 #include "unit/schema/row_builder.h"
 #include "unit/stored_data/stored_cluster.h"
 

@@ -1,6 +1,8 @@
 // CreateReplicas for a tablet that the server already has.
 #include "unit/tserver/tserver_fixture.h"
 
+#include "proto/tserver_admin.pb.h"
+
 namespace nyala::tserver {
 namespace {
 

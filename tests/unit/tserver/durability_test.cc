@@ -1,6 +1,8 @@
 // State that a tablet server must take from its disk or from a copy before it answers.
 #include "unit/tserver/tserver_fixture.h"
 
+#include "proto/tserver_admin.pb.h"
+
 namespace nyala::tserver {
 namespace {
 

@@ -2,6 +2,7 @@
 #include <numeric>
 
 #include "base/release.h"
+#include "proto/tserver_admin.pb.h"
 #include "schema/schema_alteration.h"
 #include "unit/tserver/tserver_fixture.h"
 

@@ -1,4 +1,6 @@
 // The load or the stall of one tablet must not take a server's memory or loop from the others.
+#include "proto/tserver_admin.pb.h"
+#include "proto/tserver_write.pb.h"
 #include "tserver/memory_budget.h"
 #include "unit/tserver/tserver_fixture.h"
 

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <set>
 
+#include "proto/tserver_admin.pb.h"
 #include "replication/replica_report.h"
 #include "unit/tserver/tserver_fixture.h"
 

@@ -1,6 +1,8 @@
 // Writes that pass through WritePipeline::PrepareWrite() and StateMachine::StageCommand().
 #include <gmock/gmock.h>
 
+#include "proto/tserver_admin.pb.h"
+#include "proto/tserver_write.pb.h"
 #include "unit/tserver/tserver_fixture.h"
 
 namespace nyala::tserver {

@@ -1,4 +1,6 @@
 // Requests that a stock client never sends.
+#include "proto/tserver_read.pb.h"
+#include "proto/tserver_scan.pb.h"
 #include "rpc/request_limits.h"
 #include "unit/tserver/tserver_fixture.h"
 

@@ -13,7 +13,10 @@
 
 #include "base/check.h"
 #include "proto/master.pb.h"
-#include "proto/tserver.pb.h"
+#include "proto/tserver_admin.pb.h"
+#include "proto/tserver_read.pb.h"
+#include "proto/tserver_scan.pb.h"
+#include "proto/tserver_write.pb.h"
 #include "schema/partition_schema.h"
 #include "schema/scan_spec.h"
 #include "schema/write_batch.h"

@@ -3,6 +3,7 @@
 
 #include <limits>
 
+#include "proto/tserver_write.pb.h"
 #include "simulation/runtime/seeded_random.h"
 #include "tserver/memory_budget.h"
 #include "unit/tserver/tserver_fixture.h"

@@ -25,7 +25,7 @@ void PrintCpuTime(const std::string& name, absl::FunctionRef<void()> step) {
 void MeasurePages(MasterContext& context, const RepairPlanner& planner) {
   absl::PrintF("%d unhealthy tablets\n", planner.problems().size());
   const Leader leader(context, Term(1));
-  diagnosis::Verdict verdict;
+  diagnosis::HealthSummary verdict;
   PrintCpuTime("verdict",
                [&] { verdict = diagnosis::AssessCluster(leader.admin_service.DescribeCluster()); });
   CopyProgress progress;

@@ -1,4 +1,4 @@
-#include "diagnosis/verdict.h"
+#include "diagnosis/health_summary.h"
 
 #include <algorithm>
 #include <limits>
@@ -94,17 +94,18 @@ constexpr std::array<KindDescription, kFindingKindCount> kDescriptions = {{
      "`nyala cluster finalize-upgrade`."},
 }};
 
-void AddTabletFinding(FindingKind kind, uint64_t count, const char* condition, Verdict& verdict) {
+void AddTabletFinding(FindingKind kind, uint64_t count, const char* condition,
+                      HealthSummary& summary) {
   if (count == 0) return;
-  verdict.AddFinding(kind,
+  summary.AddFinding(kind,
                      absl::StrCat(count, count == 1 ? " tablet is " : " tablets are ", condition));
 }
 
 void AssessServer(const char* role, const proto::ServerStatus& server, int64_t wall_time_seconds,
-                  Verdict& verdict) {
+                  HealthSummary& summary) {
   const std::string& address = server.server().address();
   const auto add_finding = [&](FindingKind kind, const char* prefix, const auto&... suffix) {
-    verdict.AddFinding(kind, absl::StrCat(prefix, role, " ", address, " ", suffix...), address);
+    summary.AddFinding(kind, absl::StrCat(prefix, role, " ", address, " ", suffix...), address);
   };
   // An expired certificate may be why the server is unreachable.
   const int64_t expiry_time = server.info().certificate_expiry_time();
@@ -146,31 +147,31 @@ void AssessServer(const char* role, const proto::ServerStatus& server, int64_t w
 }
 
 // Each cut link between two live servers is attributed to the end that has more of them.
-void AssessLinks(const proto::GetClusterStatusResponse& cluster, Verdict& verdict) {
+void AssessLinks(const proto::GetClusterStatusResponse& cluster, HealthSummary& summary) {
   std::map<uint64_t, std::string> live_addresses;
   for (const proto::ServerStatus& server : cluster.tservers()) {
     if (server.is_live()) live_addresses[server.server().server_id()] = server.server().address();
   }
-  std::map<std::string, std::set<std::string>> cut_links;
+  std::map<std::string, std::set<std::string>> link_failures;
   for (const proto::ServerStatus& server : cluster.tservers()) {
     for (const uint64_t peer_id : server.info().unreachable_peer_ids()) {
       const auto peer = live_addresses.find(peer_id);
       if (!server.is_live() || peer == live_addresses.end()) continue;
-      cut_links[server.server().address()].insert(peer->second);
-      cut_links[peer->second].insert(server.server().address());
+      link_failures[server.server().address()].insert(peer->second);
+      link_failures[peer->second].insert(server.server().address());
     }
   }
   const auto get_rank = [&](const std::string& address) {
-    return std::pair(cut_links.at(address).size(), address);
+    return std::pair(link_failures.at(address).size(), address);
   };
-  for (const auto& [address, peers] : cut_links) {
+  for (const auto& [address, peers] : link_failures) {
     std::vector<std::string> listed_peers;
     for (const std::string& peer : peers) {
       if (get_rank(peer) < get_rank(address)) listed_peers.push_back(peer);
     }
     if (listed_peers.empty()) continue;
     listed_peers.resize(std::min(listed_peers.size(), kMaxListedCountPerKind));
-    verdict.AddFinding(
+    summary.AddFinding(
         kUnreachableServer,
         absl::StrCat("tablet server ", address, " runs, but is cut off from ", peers.size(),
                      " of its peers, including ", absl::StrJoin(listed_peers, ", ")),
@@ -180,7 +181,7 @@ void AssessLinks(const proto::GetClusterStatusResponse& cluster, Verdict& verdic
 
 // One more failure can take the quorum of a server that has a lost witness, or fewer than the
 // cluster offers. It notices both only later, so they are derived from the list of servers.
-void AssessWitnesses(const proto::GetClusterStatusResponse& cluster, Verdict& verdict) {
+void AssessWitnesses(const proto::GetClusterStatusResponse& cluster, HealthSummary& summary) {
   constexpr int kSufficientWitnessCount = 4;
   // In a large cluster, a server knows only a sample of the others.
   constexpr size_t kMaxExpectedServerCount = 16;
@@ -208,13 +209,13 @@ void AssessWitnesses(const proto::GetClusterStatusResponse& cluster, Verdict& ve
     const bool lacks_candidates = witnesses.server_ids_size() < kSufficientWitnessCount &&
                                   witnesses.known_server_count() < expected_server_count;
     if (witnesses.is_changing() || has_lost_witness || lacks_candidates) {
-      verdict.AddFinding(kChangingWitnesses, absl::StrCat("server ", server->server().address(),
+      summary.AddFinding(kChangingWitnesses, absl::StrCat("server ", server->server().address(),
                                                           " is changing its witnesses"));
     }
   }
 }
 
-void AssessReleases(const proto::GetClusterStatusResponse& cluster, Verdict& verdict) {
+void AssessReleases(const proto::GetClusterStatusResponse& cluster, HealthSummary& summary) {
   std::set<std::string> versions;
   uint32_t common_level = std::numeric_limits<uint32_t>::max();
   for (const auto* servers : {&cluster.master_statuses(), &cluster.tservers()}) {
@@ -225,11 +226,11 @@ void AssessReleases(const proto::GetClusterStatusResponse& cluster, Verdict& ver
     }
   }
   if (versions.size() > 1) {
-    verdict.AddFinding(kUnfinishedUpgrade,
+    summary.AddFinding(kUnfinishedUpgrade,
                        "the servers run different releases: " + absl::StrJoin(versions, ", "));
   } else if (!versions.empty() && cluster.feature_level() != 0 &&
              common_level > cluster.feature_level()) {
-    verdict.AddFinding(kUnfinishedUpgrade,
+    summary.AddFinding(kUnfinishedUpgrade,
                        absl::StrCat("all live servers support feature level ", common_level,
                                     ", but the cluster is at level ", cluster.feature_level()));
   }
@@ -241,7 +242,7 @@ const char* GetFindingKindName(FindingKind kind) {
   return kDescriptions[static_cast<size_t>(kind)].name;
 }
 
-void Verdict::AddFinding(FindingKind kind, std::string message, const std::string& address) {
+void HealthSummary::AddFinding(FindingKind kind, std::string message, const std::string& address) {
   const auto index = static_cast<size_t>(kind);
   if (++counts_[index] > kMaxListedCountPerKind) return;
   const KindDescription& description = kDescriptions[index];
@@ -249,14 +250,14 @@ void Verdict::AddFinding(FindingKind kind, std::string message, const std::strin
                               absl::StrReplaceAll(description.next_step, {{"ADDRESS", address}})});
 }
 
-HealthState Verdict::GetState() const {
+HealthState HealthSummary::GetState() const {
   for (size_t index = 0; index < kFindingKindCount; ++index) {
     if (counts_[index] != 0) return kDescriptions[index].severity;
   }
   return kHealthy;
 }
 
-std::vector<HealthFinding> Verdict::ListFindings() const {
+std::vector<HealthFinding> HealthSummary::ListFindings() const {
   std::vector<HealthFinding> findings;
   for (size_t index = 0; index < kFindingKindCount; ++index) {
     findings.insert(findings.end(), findings_[index].begin(), findings_[index].end());
@@ -276,42 +277,42 @@ bool IsRetired(const proto::ServerStatus& server) {
          server.replica_count() == 0;
 }
 
-Verdict AssessCluster(const proto::GetClusterStatusResponse& cluster) {
-  Verdict verdict;
-  AddTabletFinding(kUnavailableTablets, cluster.unavailable_count(), "unavailable", verdict);
+HealthSummary AssessCluster(const proto::GetClusterStatusResponse& cluster) {
+  HealthSummary summary;
+  AddTabletFinding(kUnavailableTablets, cluster.unavailable_count(), "unavailable", summary);
   // That count includes the unavailable tablets, which have their own finding.
   const uint64_t incomplete_count =
       std::max(cluster.under_replicated_count(), cluster.unavailable_count());
   AddTabletFinding(kUnderReplicatedTablets, incomplete_count - cluster.unavailable_count(),
-                   "under-replicated", verdict);
+                   "under-replicated", summary);
   AddTabletFinding(kLaggingReplicas, cluster.lagging_count(),
-                   "waiting for a replica that is behind or corrupt", verdict);
-  AddTabletFinding(kMovingTablets, cluster.moving_count(), "being moved", verdict);
+                   "waiting for a replica that is behind or corrupt", summary);
+  AddTabletFinding(kMovingTablets, cluster.moving_count(), "being moved", summary);
   if (!cluster.master_group_problem().empty()) {
-    verdict.AddFinding(kMasterGroup, "masters: " + cluster.master_group_problem());
+    summary.AddFinding(kMasterGroup, "masters: " + cluster.master_group_problem());
   }
   if (!cluster.repair_blocked_reason().empty()) {
-    verdict.AddFinding(kBlockedRepair, "repair waits: " + cluster.repair_blocked_reason());
+    summary.AddFinding(kBlockedRepair, "repair waits: " + cluster.repair_blocked_reason());
   }
-  for (const std::string& line : cluster.delayed_operations()) verdict.AddFinding(kStuckDdl, line);
+  for (const std::string& line : cluster.delayed_operations()) summary.AddFinding(kStuckDdl, line);
   for (const proto::ServerStatus& master : cluster.master_statuses()) {
-    AssessServer("master", master, cluster.wall_time_seconds(), verdict);
+    AssessServer("master", master, cluster.wall_time_seconds(), summary);
   }
   for (const proto::ServerStatus& server : cluster.tservers()) {
     if (IsRetired(server)) continue;
-    AssessServer("tablet server", server, cluster.wall_time_seconds(), verdict);
+    AssessServer("tablet server", server, cluster.wall_time_seconds(), summary);
     if (server.is_live() || server.is_lost()) continue;
     const std::string& address = server.server().address();
-    verdict.AddFinding(kUnreachableServer,
+    summary.AddFinding(kUnreachableServer,
                        absl::StrCat("tablet server ", address, " is unreachable, and holds ",
                                     server.replica_count(), " replicas"),
                        address);
   }
-  AssessLinks(cluster, verdict);
-  AssessReleases(cluster, verdict);
+  AssessLinks(cluster, summary);
+  AssessReleases(cluster, summary);
   // Every outage changes witnesses, which needs no finding beside that of the outage.
-  if (verdict.GetState() <= kRebalancing) AssessWitnesses(cluster, verdict);
-  return verdict;
+  if (summary.GetState() <= kRebalancing) AssessWitnesses(cluster, summary);
+  return summary;
 }
 
 }  // namespace nyala::diagnosis

@@ -9,19 +9,20 @@
 
 namespace nyala::replication {
 
-struct Verdict {
+struct DegradationStatus {
   proto::Degradation degradation;
   // Enough servers observe it. Otherwise the degraded server has said so itself, or is this server.
   bool has_quorum = false;
   MonotonicTime start_time;  // Set by HealthMonitor.
 };
 
-using VerdictMap = absl::btree_map<ServerId, Verdict>;
+using DegradationStatusMap = absl::btree_map<ServerId, DegradationStatus>;
 using ReportMap = absl::btree_map<ServerId, const proto::HealthReport*>;
 
 // `reports` has an entry for this server and for each running peer; no other server gets a verdict.
 // A server's observation of itself needs no quorum. At most half as many servers as there are peers
 // are degraded, and those in `previous` come first.
-VerdictMap ComputeVerdicts(ServerId self_id, const ReportMap& reports, const VerdictMap& previous);
+DegradationStatusMap ComputeDegradationStatuses(ServerId self_id, const ReportMap& reports,
+                                                const DegradationStatusMap& previous);
 
 }  // namespace nyala::replication

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "diagnosis/verdict.h"
+#include "diagnosis/health_summary.h"
 #include "proto/activity.pb.h"
 #include "unit/master/model/table_requests.h"
 #include "unit/master_cluster/test_cluster.h"
@@ -17,21 +17,21 @@ using testing::IsEmpty;
 using testing::Not;
 using testing::StartsWith;
 
-void CutLink(TestCluster& cluster, const TestServer& first, const TestServer& second) {
+void LinkFailure(TestCluster& cluster, const TestServer& first, const TestServer& second) {
   cluster.world.network().SetLinkBlocked(first.node.name(), second.node.name(), true);
   cluster.world.network().SetLinkBlocked(second.node.name(), first.node.name(), true);
 }
 
 // The parameter says whether the tablet server is also cut off from the other masters.
-class CutLinkTest : public ::testing::TestWithParam<bool> {};
+class LinkFailureTest : public ::testing::TestWithParam<bool> {};
 
-TEST_P(CutLinkTest, DdlAndRepairContinue) {
+TEST_P(LinkFailureTest, DdlAndRepairContinue) {
   TestCluster cluster(5, 1, {.repair_delay = 10s});
   cluster.InitializeCluster();
   const proto::TableInfo table = cluster.CreateTable(MakeCreateRequest("a", 20)).value();
   const TestServer& leader = cluster.WaitForLeaderMaster();
   for (const TestServer& master : cluster.masters) {
-    if (GetParam() || &master == &leader) CutLink(cluster, master, cluster.tservers[0]);
+    if (GetParam() || &master == &leader) LinkFailure(cluster, master, cluster.tservers[0]);
   }
   ASSERT_GT(cluster.CountLeaderships(cluster.tservers[0]), 0);
 
@@ -46,19 +46,19 @@ TEST_P(CutLinkTest, DdlAndRepairContinue) {
   EXPECT_TRUE(cluster.PollUntil([&] { return cluster.HasHealthyTablets(10); }));
 }
 
-INSTANTIATE_TEST_SUITE_P(Masters, CutLinkTest, ::testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Masters, LinkFailureTest, ::testing::Bool());
 
 // Tablet servers 0 and 1 cannot reach each other.
-void CreateTableAndCutLink(TestCluster& cluster) {
+void CreateTableAndFailLink(TestCluster& cluster) {
   cluster.InitializeCluster();
   ASSERT_EQ(cluster.CreateTable(MakeCreateRequest("a", 48)).status(), absl::OkStatus());
   cluster.world.RunFor(5s);
-  CutLink(cluster, cluster.tservers[0], cluster.tservers[1]);
+  LinkFailure(cluster, cluster.tservers[0], cluster.tservers[1]);
 }
 
 TEST(BlockedLeaderTest, VoterThatReachesTheOnlyTargetLeadsTheRepair) {
   TestCluster cluster(4, 1, {.repair_delay = 10s});
-  CreateTableAndCutLink(cluster);
+  CreateTableAndFailLink(cluster);
   cluster.tservers[3].node.Crash(simulation::CrashKind::kKill);
   // Only the tablets of server 2 have a connected majority.
   EXPECT_TRUE(cluster.PollUntil([&] {
@@ -71,7 +71,7 @@ TEST(BlockedLeaderTest, VoterThatReachesTheOnlyTargetLeadsTheRepair) {
 
 TEST(BlockedLeaderTest, VoterThatReachesBothOthersKeepsTheLeaderships) {
   TestCluster cluster(3, 1, {.repair_delay = 10s});
-  CreateTableAndCutLink(cluster);
+  CreateTableAndFailLink(cluster);
   EXPECT_TRUE(
       cluster.PollUntil([&] { return cluster.CountLeaderships(cluster.tservers[2]) == 48; }));
   cluster.world.RunFor(5s);
@@ -83,7 +83,7 @@ TEST(BlockedLeaderTest, VoterThatReachesBothOthersKeepsTheLeaderships) {
 
 TEST(BlockedLeaderTest, BlockedReasonNamesTheNetworkIfNoOtherVoterMayLead) {
   TestCluster cluster(4, 1, {.repair_delay = 10s});
-  CreateTableAndCutLink(cluster);
+  CreateTableAndFailLink(cluster);
   proto::SetServerModeRequest request;
   request.set_address(cluster.tservers[2].GetAddress());
   request.set_mode(proto::SERVER_MODE_MAINTENANCE);
@@ -106,7 +106,7 @@ class PartialPartitionTest : public ::testing::Test {
 
   void IsolateFromTabletServers(const TestServer& server) {
     for (const TestServer& other : cluster_.tservers) {
-      if (&other != &server) CutLink(cluster_, server, other);
+      if (&other != &server) LinkFailure(cluster_, server, other);
     }
   }
 

@@ -1,4 +1,4 @@
-#include "replication/health/verdicts.h"
+#include "replication/health/degradation_status.h"
 
 #include <algorithm>
 
@@ -9,9 +9,9 @@ namespace {
 // server become likely too.
 size_t GetQuorumSize(size_t peer_count) { return peer_count < 7 ? 2 : 3; }
 
-VerdictMap CollectCandidates(ServerId self_id, const ReportMap& reports,
-                             const VerdictMap& previous) {
-  VerdictMap candidates;
+DegradationStatusMap CollectCandidates(ServerId self_id, const ReportMap& reports,
+                                       const DegradationStatusMap& previous) {
+  DegradationStatusMap candidates;
   absl::btree_map<ServerId, size_t> observer_counts;
   for (const auto& [reporter_id, report] : reports) {
     // To a degraded server, healthy ones look slow.
@@ -19,7 +19,7 @@ VerdictMap CollectCandidates(ServerId self_id, const ReportMap& reports,
     for (const proto::Degradation& observation : report->observations()) {
       const ServerId server_id(observation.server_id());
       if (server_id == reporter_id) {
-        candidates.try_emplace(server_id, Verdict{observation});
+        candidates.try_emplace(server_id, DegradationStatus{observation});
       } else if (is_trusted && reports.contains(server_id) &&
                  ++observer_counts[server_id] == GetQuorumSize(reports.size() - 1)) {
         candidates[server_id] = {observation, /*has_quorum=*/true};
@@ -30,7 +30,7 @@ VerdictMap CollectCandidates(ServerId self_id, const ReportMap& reports,
     for (const proto::Degradation& verdict : report->verdicts()) {
       const ServerId server_id(verdict.server_id());
       if (server_id == reporter_id || (server_id == self_id && is_trusted)) {
-        candidates.try_emplace(server_id, Verdict{verdict});
+        candidates.try_emplace(server_id, DegradationStatus{verdict});
       }
     }
   }
@@ -39,10 +39,11 @@ VerdictMap CollectCandidates(ServerId self_id, const ReportMap& reports,
 
 }  // namespace
 
-VerdictMap ComputeVerdicts(ServerId self_id, const ReportMap& reports, const VerdictMap& previous) {
-  const VerdictMap candidates = CollectCandidates(self_id, reports, previous);
+DegradationStatusMap ComputeDegradationStatuses(ServerId self_id, const ReportMap& reports,
+                                                const DegradationStatusMap& previous) {
+  const DegradationStatusMap candidates = CollectCandidates(self_id, reports, previous);
   const size_t max_count = (reports.size() - 1) / 2;
-  VerdictMap verdicts;
+  DegradationStatusMap verdicts;
   // A server that has lost most of its peers has a low `max_count`, and needs its own verdict most.
   if (const auto own = candidates.find(self_id);
       own != candidates.end() && previous.contains(self_id) && max_count > 0) {

@@ -1,4 +1,4 @@
-// The one health verdict of the status page, the metrics and `nyala cluster check`.
+// The one health summary of the status page, the metrics and `nyala cluster check`.
 #pragma once
 
 #include <array>
@@ -42,7 +42,7 @@ inline constexpr size_t kFindingKindCount =
 
 const char* GetFindingKindName(FindingKind kind);
 
-class Verdict {
+class HealthSummary {
  public:
   // `address` is that of the server for which the kind's next step names a command.
   void AddFinding(FindingKind kind, std::string message, const std::string& address = "ADDRESS");
@@ -59,7 +59,7 @@ class Verdict {
 };
 
 // Takes time in proportion to the number of servers.
-Verdict AssessCluster(const proto::GetClusterStatusResponse& cluster);
+HealthSummary AssessCluster(const proto::GetClusterStatusResponse& cluster);
 
 // Whether the server was drained and then stopped, so that nothing is expected of it.
 bool IsRetired(const proto::ServerStatus& server);
