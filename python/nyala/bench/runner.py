@@ -267,8 +267,18 @@ class Runner:
                 verification = {"row_count": None, "violations": {}, "error": str(error)}
         verification = {"error": None} | verification | {"seconds": time.monotonic() - start_time}
         self._observer.show_step("Comparing replica checksums")
-        self._wait_until_healthy()
-        return verification | {"cluster_check": self._cluster.check_health(checksum=True)}
+        return verification | {"cluster_check": self._compare_checksums()}
+
+    def _compare_checksums(self) -> dict[str, Any]:
+        """Repeats the check only if a change of witnesses has begun since the healthy verdict."""
+        deadline = time.monotonic() + self._workload.recovery_timeout
+        while True:
+            self._wait_until_healthy()
+            health = self._cluster.check_health(checksum=True)
+            problems = health.get("problems", [])
+            is_transient = problems and all("changing its witnesses" in each for each in problems)
+            if not is_transient or time.monotonic() >= deadline:
+                return health
 
     def _restart_cluster(self) -> float:
         """Returns the time from the start of the processes until every tablet is healthy."""
