@@ -76,6 +76,9 @@ class FaultDriver:
 
     def _select_probed_tablets(self) -> None:
         response = self._probe.call("select_probed_tablets", victims=self._victims)
+        if response["tablet_count"] == 0:
+            # A victim that was demoted leads no tablet, so the probe covers all tablets.
+            response = self._probe.call("select_probed_tablets", victims=[])
         self.probed_tablet_count = response["tablet_count"]
 
     def _sleep_until(self, end_time: float) -> None:
