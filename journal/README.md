@@ -234,6 +234,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A later recovery of the masters reserved a lower schema number](bugs/later-recovery-reserves-lower-schema-number.md)
 - [A leader master that reached no tablet server stopped DDL and repair](bugs/leader-master-cut-from-tablet-servers.md)
 - [Pushdown from pyarrow and Polars changed results](bugs/library-pushdown-changed-results.md)
+- [Light packet loss delays scans](bugs/light-packet-loss-delays-scans.md)
 - [A scan with a limit gave other rows each time](bugs/limit-scan-repetition.md)
 - [`nyala local start` accepted the servers of another directory](bugs/local-start-uses-other-cluster.md)
 - [Damage near an election cost a tablet all later entries](bugs/log-damage-near-election.md)

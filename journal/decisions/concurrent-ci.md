@@ -35,4 +35,5 @@ therefore too high. The run took 39 minutes, and passed.
 | Clang with that header and `-O1` | 3.6 and 8.7 s, so no better than GCC |
 | Unity builds | Not tried. Names in anonymous namespaces would have to be unique within each library. |
 
+A second run, at 6a09fbc2 and beside little other work, needed over 21 minutes before `test-packaging`, so the goal is missed.
 Further gains must come from less CPU time, first in the sanitized build and clang-tidy.

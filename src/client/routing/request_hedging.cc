@@ -18,6 +18,9 @@ constexpr Duration kMaxBulkCheckDelay = 50ms;
 // In hedge delays. A request that is held for an election is first checked after this time, and any
 // other may then use the reserve of the budget.
 constexpr int kStallDelayFactor = 3;
+// The fault that causes the election also raises the hedge delay, so the factor applies only up to
+// this time. See journal/bugs/light-packet-loss-delays-scans.md.
+constexpr Duration kMaxHeldCheckDelay = 40ms;
 // A client without a response for this long may have missed a report, and adds little load, so it
 // hedges sooner.
 constexpr Duration kMinIdleDuration = 500ms;
@@ -48,7 +51,7 @@ void TabletDispatcher::RecordLatency(const Request& request) {
 void TabletDispatcher::WatchRequest(const RequestRef& request) {
   Duration delay = GetHedgeDelay();
   if (request->destination.suspect != nullptr) {
-    delay *= kStallDelayFactor;
+    delay = std::clamp(kMaxHeldCheckDelay, delay, kStallDelayFactor * delay);
   } else if (request->send_time - kMinIdleDuration > servers_.prober().last_response_time()) {
     delay = std::max(context_.options().min_hedge_delay, delay * 2 / 3);
   }
