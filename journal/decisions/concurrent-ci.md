@@ -29,11 +29,12 @@ therefore too high. The run took 39 minutes, and passed.
 
 | Option | Result |
 |---|---|
-| Run the tests of real processes beside the compilers, which get a low priority | Chosen. Those tests mostly wait, and all passed at that load. |
+| Run the tests of real processes beside the compilers, which get a low priority | Chosen only for `test-java` and `test-history`. All passed in the first run, but `test-threads` failed in the next two: a benchmark's victim led no tablet, and a refused write ended as `OutcomeUnknown`, probably after a hedge. The targets that run `tests/cluster` therefore run alone. |
 | Run everything at once | Not tried. The packaged demo offers a fixed load, and the scripts in `stress/` saturate the disk. |
 | A precompiled header of the standard library, Abseil and Protobuf, with `-O1` | `tablet.cc` took 3.9 instead of 6.6 s, and `tablet_recovery.cc` 8.6 instead of 11.8 s. Not adopted yet: CMake reuses such a header only among targets with equal flags. |
 | Clang with that header and `-O1` | 3.6 and 8.7 s, so no better than GCC |
 | Unity builds | Not tried. Names in anonymous namespaces would have to be unique within each library. |
 
-A second run, at 6a09fbc2 and beside little other work, needed over 21 minutes before `test-packaging`, so the goal is missed.
+A second run, at 6a09fbc2 and beside little other work, took 24 minutes with those targets still concurrent. Running them alone
+adds an estimated 7, so the goal is missed.
 Further gains must come from less CPU time, first in the sanitized build and clang-tidy.
