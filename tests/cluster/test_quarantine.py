@@ -289,8 +289,12 @@ def test_drain_fails_while_the_server_has_omitted_replicas(start_cluster, run_ny
     cluster.restart(stale_server.name)
     run_nyala("master", "recover", "--yes", masters=cluster.masters)
 
-    findings = cluster.connect().check_cluster()["findings"]
-    assert "omitted_replicas" in [finding["kind"] for finding in findings]
+    # The restarted server may not have reported to the new leader master yet.
+    client = cluster.connect()
+    wait_until(
+        lambda: "omitted_replicas" in [each["kind"] for each in client.check_cluster()["findings"]]
+    )
+    wait_until(lambda: all(each["live"] for each in client.get_cluster_status()["tservers"]))
     result = run_nyala("cluster", "drain", address, masters=cluster.masters, exit_code=1)
     assert "--discard-omitted-replicas" in result.stderr
     arguments = ["cluster", "drain", address, "--discard-omitted-replicas"]
