@@ -30,7 +30,7 @@ include(cmake/targets.cmake)
 # Each directory may depend only on the directories before it.
 foreach(directory IN ITEMS src/base src/runtime src/schema src/query proto src/rpc src/diagnosis
         src/raft src/wal src/space src/storage src/replication src/tserver src/master src/client
-        src/c_api src/daemon bench python)
+        src/standby src/c_api src/daemon bench python)
   add_subdirectory(${directory})
 endforeach()
 

@@ -122,7 +122,7 @@ java-library: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --target nyala_c
 	cmake --install $(BUILD_DIRECTORY) --component java --strip --prefix $(JAVA_DIRECTORY)/native >/dev/null
 
-# About a minute of faults on real processes. docs/guarantees.md describes longer runs.
+# Every kind of fault, on real processes. docs/guarantees.md describes longer runs.
 test-history: package history-dependencies $(VENV)/requirements-test
 	$(VENV)/bin/python -m pytest tests/history
 

@@ -81,7 +81,12 @@ def load_tables(
         ]:
             batch = next(batches)
             table = client.create_table(
-                name, batch.schema, key, hash_columns=key[:1], hash_buckets=tablet_count
+                name,
+                batch.schema,
+                key,
+                hash_columns=key[:1],
+                hash_buckets=tablet_count,
+                auto_split=False,
             )
             path = f"{directory}/{name}.parquet"
             with (

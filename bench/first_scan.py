@@ -129,7 +129,12 @@ def measure_nyala(arguments: argparse.Namespace, timer: ScanTimer, directory: st
         key = KEY_COLUMNS[arguments.table]
         schema = next(generate_batches(arguments.table, 1)).schema
         table = client.create_table(
-            arguments.table, schema, key, hash_columns=key[:1], hash_buckets=arguments.tablets
+            arguments.table,
+            schema,
+            key,
+            hash_columns=key[:1],
+            hash_buckets=arguments.tablets,
+            auto_split=False,
         )
 
         def scan() -> pa.Table:

@@ -143,7 +143,10 @@ class NyalaTableClient : public TableClient {
           schema::EncodeKey(*table->schema, GetPrimaryKey(model_, view, row_index)));
       table->partition_schema.ComputePartitionKey(*table->schema, key, partition_key);
       const auto next = std::ranges::partition_point(tablets_, [&](const TabletLocation& tablet) {
-        return tablet.partition.lower <= partition_key;
+        if (tablet.key_start.empty() || !tablet.partition.Contains(partition_key)) {
+          return tablet.partition.lower <= partition_key;
+        }
+        return schema::EncodeKey(*table->schema, tablet.key_start).value_or("") <= key;
       });
       if (next == tablets_.begin()) {
         return absl::NotFoundError(absl::StrCat("no tablet of ", table->name, " covers a key"));
@@ -177,7 +180,8 @@ class NyalaStore : public Store {
   absl::Status CreateTable(const TableModel& model) override {
     const TableSpec& spec = model.spec();
     TableDefinition definition{.name = spec.name,
-                               .history_retention = ToDuration(spec.history_retention)};
+                               .history_retention = ToDuration(spec.history_retention),
+                               .auto_split = spec.auto_split};
     for (const ColumnSpec& column : model.columns()) {
       definition.columns.push_back({column.name, ToDataType(column.type), /*is_nullable=*/false});
       if (definition.primary_key.size() < model.key_column_count()) {

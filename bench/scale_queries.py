@@ -51,6 +51,7 @@ def load_rows(client: nyala.Client, arguments: argparse.Namespace) -> None:
             ["sensor_id", "event_time"],
             hash_columns=["sensor_id"],
             hash_buckets=arguments.tablets,
+            auto_split=False,
         )
     while TABLE_NAME not in client.list_tables():
         time.sleep(0.1)

@@ -7,23 +7,29 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 
 - [Early suspicion, by a few monitors](decisions/adaptive-failure-detection.md)
 - [jemalloc in nyalad](decisions/allocator.md)
+- [Tablets split by a modelled load, into many parts at once](decisions/automatic-splits.md)
 - [The baseline](decisions/baseline.md)
+- [A change stream from the stored versions](decisions/change-stream.md)
 - [The shared log is the only mutable file](decisions/checkpoints-in-the-log.md)
 - [The client's CPU per row](decisions/client-cpu-per-row.md)
 - [How a client leaves a failed server](decisions/client-failover.md)
 - [Scan requests and lookups with many tablets](decisions/client-requests-at-scale.md)
 - [Order and timeouts of a client's writes](decisions/client-write-ordering.md)
 - [The cluster check at 2 million tablets](decisions/cluster-check.md)
+- [Lookups of rows that are not cached](decisions/cold-lookups.md)
 - [Compaction is paced by the flush rate](decisions/compaction-pacing.md)
 - [Size tiers, a garbage estimate, and history that is never merged with live rows](decisions/compaction-policy.md)
 - [Concurrent CI](decisions/concurrent-ci.md)
+- [Conditional writes and atomic groups](decisions/conditional-writes.md)
 - [The cost of the correctness fixes](decisions/cost-of-correctness-fixes.md)
 - [DDL that cannot take the cluster down](decisions/ddl-limits.md)
 - [The stages of a DDL operation](decisions/ddl-stages.md)
 - [A delay-based window for copies and scans](decisions/delay-window.md)
+- [Stored delete vectors](decisions/delete-vectors.md)
 - [Pacing background disk transfers](decisions/disk-pacing.md)
 - [Disk space](decisions/disk-space.md)
 - [Measurements of releases 0.2.0 to 0.4.0](decisions/earlier-measurements.md)
+- [Measuring release 0.5.0 beside 0.4.0](decisions/release-0-5-measurements.md)
 - [The descriptor table is sized at the start](decisions/event-loop-stalls.md)
 - [Serving before the term's first entry commits](decisions/failover-steps.md)
 - [Failure detection and elections without per-group heartbeats](decisions/failure-detection.md)
@@ -36,6 +42,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Pacing small frames](decisions/frame-pacing.md)
 - [Failover at 400,000 rows/s on one machine](decisions/full-load-failover.md)
 - [Gets fail with a live majority once too few witnesses answer](decisions/get-needs-witnesses.md)
+- [Grants](decisions/grants.md)
 - [Gray failures on real machines](decisions/gray-failure-runs.md)
 - [One health verdict, and pages that ask on demand](decisions/health-verdict.md)
 - [Hedged and relayed requests](decisions/hedged-requests.md)
@@ -45,8 +52,10 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Repairing a large tablet under full load](decisions/large-tablets.md)
 - [The leader resolves writes to full rows](decisions/leader-evaluates-writes.md)
 - [How the load generator checks its answers](decisions/load-generator.md)
+- [Load and bytes take precedence over counts, through one ledger](decisions/load-placement.md)
 - [Scanning 1,900,000 nearly empty tablets](decisions/location-cache.md)
 - [Repairing a damaged log](decisions/log-repair.md)
+- [The event loop's CPU time per row](decisions/loop-cpu-per-row.md)
 - [A master's cost follows changes](decisions/master-change-cost.md)
 - [The leader master's loop at 200,000 tablets](decisions/master-loop-cost.md)
 - [A recovery of the masters needs every tablet server, or bans it](decisions/master-recovery-needs-every-server.md)
@@ -56,6 +65,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Marks are computed by the first scan, not by the flush](decisions/merge-on-first-read.md)
 - [Merge on write, and columnar copies of memtables](decisions/merge-on-write.md)
 - [The metrics library](decisions/metrics.md)
+- [Failures of several links or servers](decisions/multiple-failures.md)
 - [Name resolution and hosts with several addresses](decisions/name-resolution.md)
 - [Exporting a damaged replica offline](decisions/offline-export.md)
 - [One event loop per server](decisions/one-event-loop.md)
@@ -63,16 +73,20 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [200 servers on each machine](decisions/packed-servers.md)
 - [Packets and syncs per row](decisions/packets-per-row.md)
 - [Bulk file traffic stays out of the page cache](decisions/page-cache.md)
+- [Page encodings for fewer bytes per row](decisions/page-encodings.md)
 - [Placement with bounded peer sets](decisions/placement.md)
 - [Planted bugs](decisions/planted-bugs.md)
 - [Wake-ups in a point read](decisions/point-reads.md)
+- [Elections for idle tablets wait](decisions/postponed-elections.md)
 - [The event loop and RPC](decisions/process-runtime.md)
+- [Purging deleted values](decisions/purge.md)
 - [The Python client: conversions and pushdown](decisions/python-client.md)
 - [Quarantine, and recovery from it](decisions/quarantine.md)
 - [Evaluating queries on the servers](decisions/query-pushdown.md)
 - [Cost of scans, point reads and location lookups](decisions/read-path.md)
 - [A forced recovery takes the newest replica, and retains the others](decisions/recovery-retains-candidates.md)
 - [Write latency during a repair](decisions/repair-latency.md)
+- [The end of a repair](decisions/repair-tail.md)
 - [Creating and deleting replicas safely](decisions/replica-identity.md)
 - [Checks that were weakened after they failed](decisions/restored-checks.md)
 - [A restore that no reachable witness has seen](decisions/restored-files.md)
@@ -86,21 +100,32 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Copies, cold passes and page widths in scans](decisions/scan-copies.md)
 - [Scheduling groups](decisions/scheduler.md)
 - [Memtable and segment layout, and what each tuning step gained](decisions/segment-format.md)
+- [What a segment stores, and for which reads](decisions/segment-layout.md)
+- [Gets and single-row writes of separate clients](decisions/separate-clients.md)
 - [Leadership follows health](decisions/server-health.md)
 - [A dying server closes its sockets before its memory is freed](decisions/socket-closure-at-death.md)
+- [Splits in the catalog](decisions/split-catalog.md)
+- [How a client follows a tablet split](decisions/split-routing.md)
 - [The fixed cost of a SQL statement](decisions/sql-fixed-cost.md)
 - [Keeping leaderships where they are on noisy and saturated machines](decisions/stability-at-scale.md)
+- [A standby cluster](decisions/standby-cluster.md)
 - [Measuring the steady state](decisions/steady-state-benchmarks.md)
 - [The late write of a superseded Flink or Spark attempt overwrote newer rows](decisions/superseded-attempts.md)
 - [What grows in 15 minutes of ingest](decisions/sustained-ingest.md)
+- [The steady state on real machines](decisions/sustained-on-real-machines.md)
 - [Creating 2,000,000 tablets](decisions/tablet-creation.md)
 - [Tablets are found by their bounds](decisions/tablet-lookup.md)
+- [A tablet splits in its own log, and its children share its extents](decisions/tablet-split.md)
 - [Mutual TLS](decisions/tls.md)
+- [2 TB on a server with 64 GiB](decisions/two-terabytes.md)
 - [Version columns, scans of changes, and backups](decisions/versions-and-changes.md)
 - [The write-ahead log: torn tails, recycling and prewriting](decisions/wal-design.md)
 - [Witnessing a write before acknowledging it](decisions/witnesses.md)
 - [Writes wait for memory, oldest first, and refusals are paced](decisions/write-admission.md)
 - [Where a `freight` row's CPU time goes](decisions/write-path-profile.md)
+- [Write rounds](decisions/write-rounds.md)
+- [Why writes stalled in the steady state](decisions/write-stalls.md)
+- [The client delays and rejects whole writes](decisions/write-throttle.md)
 
 ## Bugs
 
@@ -127,6 +152,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A C or Java condition was read in the units of a dropped column](bugs/c-scan-stale-condition.md)
 - [`cluster check` passed although two masters were full](bugs/check-misses-full-masters.md)
 - [`cluster check` reported a refused certificate or role as a fault of the cluster](bugs/check-reports-refusal-as-outage.md)
+- [A pinned, damaged log was checkpointed without end](bugs/checkpoints-without-end.md)
 - [Closing a client left a scan's read blocked forever](bugs/close-hangs-scan-read.md)
 - [`--create` read codes as dates, and time ranges as UTC offsets](bugs/codes-inferred-as-times.md)
 - [Two concurrent drains were both accepted](bugs/concurrent-drains-leave-too-few-servers.md)
@@ -163,7 +189,9 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [One unavailable tablet stopped the rolling ranges](bugs/expired-range-stops-rolling.md)
 - [A server whose flushes failed blocked its tablets](bugs/failing-flush-blocks-writes.md)
 - [Seven failing seeds of the simulator](bugs/failing-simulator-seeds.md)
+- [The fifth audit](bugs/fifth-audit.md)
 - [The files of one import disagreed silently](bugs/files-disagree-silently.md)
+- [The final seeds and bug scripts of 0.5.0](bugs/final-checks-0-5.md)
 - [Finalization relied on old heartbeats, and returned before the servers stored the level](bugs/finalization-is-not-a-barrier.md)
 - [The first hash bucket never freed deleted rows](bugs/first-hash-bucket-keeps-garbage.md)
 - [The first table was refused just after `cluster init`](bugs/first-table-refused-after-init.md)
@@ -187,6 +215,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [`cluster recover` chose a stale or a damaged survivor](bugs/forced-recovery-chooses-wrong-survivor.md)
 - [Three cases in which `cluster recover` left a table unusable](bugs/forced-recovery-dead-ends.md)
 - [A forced recovery lost rows of which an intact record existed](bugs/forced-recovery-ignores-intact-entries.md)
+- [A forgotten split parent was copied again, and the checker missed a vote](bugs/forgotten-parent-is-copied-again.md)
 - [The fourth audit](bugs/fourth-audit.md)
 - [A join without disk space advised to stop the intact survivor](bugs/full-disk-refusal-names-intact-survivor.md)
 - [Open: a full follower and a dead server stop scans, drops and repair](bugs/full-follower-blocks-drop-and-repair.md)
@@ -240,6 +269,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Damage near an election cost a tablet all later entries](bugs/log-damage-near-election.md)
 - [Two kinds of documented log damage were not repaired](bugs/log-damage-within-limits.md)
 - [Long keys exceeded the memory limit](bugs/long-keys-exceed-memory-limit.md)
+- [A lossy leader master delays new clients](bugs/lossy-leader-master-delays-new-clients.md)
 - [A write that was encoded for a lost alteration changed another column](bugs/lost-alteration-changes-another-column.md)
 - [Servers that a recovery had named still acknowledged writes](bugs/lost-servers-acknowledge-writes.md)
 - [The lowest allowed dependency versions were never tested](bugs/lowest-dependency-versions.md)
@@ -249,6 +279,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [`master recover` dropped a table whose replica was in an unreadable log](bugs/master-recover-drops-absent-replica.md)
 - [Memtables kept an empty disk full](bugs/memtables-keep-empty-disk-full.md)
 - [A leader exited when a log file was missing](bugs/missing-log-file-stops-leader.md)
+- [Files from before and after a log rebuild committed a replaced entry](bugs/mixed-logs-commit-replaced-entry.md)
 - [Masters that had moved formed no group](bugs/moved-masters-form-no-group.md)
 - [A new leader served no table while its flushes hung](bugs/new-leader-waits-for-hung-flush.md)
 - [A new scan was refused as older than a finished alteration](bugs/new-scan-refused-after-column-swap.md)
@@ -263,6 +294,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Exports shared a temporary file, and reset the mode](bugs/overlapping-exports-mix-snapshots.md)
 - [An overload or a restart demoted healthy servers](bugs/overload-demoted-healthy-servers.md)
 - [pandas objects were still coerced to one type](bugs/pandas-index-and-series-coerced.md)
+- [A split parent released its rows before a child replica was synced](bugs/parent-released-before-children-are-synced.md)
 - [Parquet bytes became Base64 in a `string` column](bugs/parquet-bytes-stored-as-base64.md)
 - [`import --create` dropped parts of an exported definition](bugs/parquet-export-loses-definition.md)
 - [A small Parquet file needed gigabytes](bugs/parquet-import-memory.md)
@@ -284,6 +316,8 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [The read-only SQL created objects and wrote files](bugs/read-only-sql-had-effects.md)
 - [A failed stream looked complete, or lost its exception](bugs/reader-ends-after-error.md)
 - [A reader's requests moved the cluster's timestamps](bugs/reader-moves-cluster-timestamps.md)
+- [Damage to a log that had just been rebuilt dropped replicas silently](bugs/rebuilt-log-loses-its-end.md)
+- [A forced recovery deleted the parent that it had rebuilt from quarantine](bugs/rebuilt-parent-is-deleted.md)
 - [A forced recovery lost the record of a range's drop](bugs/rebuilt-tablet-loses-drop-record.md)
 - [Damage to the last second of a log quarantined intact tablets](bugs/recent-log-damage-stops-other-tablets.md)
 - [A forced recovery deleted an unreadable replica of a server that was not named](bugs/recover-deletes-absent-replica.md)
@@ -343,6 +377,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A slow link carried the same bytes until the call failed](bugs/slow-link-resends.md)
 - [A forced recovery that took over 5 s did not report the tablets that it had rebuilt](bugs/slow-recovery-hides-lost-writes.md)
 - [A slow page of a query was restarted until the scan timed out](bugs/slow-scan-page-restarts.md)
+- [The start of a slow sync counted as healthy time](bugs/slow-sync-start-counted-as-healthy.md)
 - [A reader's small request exceeded the memory limit](bugs/small-request-exceeds-memory-limit.md)
 - [A scan of the time before an upgrade gives other rows](bugs/snapshot-before-upgrade-gives-other-rows.md)
 - [A later write landed inside a snapshot](bugs/snapshot-timestamp-not-fenced.md)
@@ -360,6 +395,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Spark queries mixed snapshots, or read old ones](bugs/spark-snapshots.md)
 - [Spark ignored `timestamp` on a view of SQL text](bugs/spark-text-view-ignores-timestamp.md)
 - [A write to a Spark view lost explicit nulls and the option `operation`](bugs/spark-view-writes.md)
+- [A replaced voter of a split parent blocked a start without masters](bugs/split-parent-blocks-start.md)
 - [`alias()` returned the text of the rewritten statement](bugs/sql-alias-function.md)
 - [One internal error of DuckDB failed all later statements](bugs/sql-internal-error-is-permanent.md)
 - [A column named like a keyword function was read as that function](bugs/sql-keyword-named-column.md)
@@ -372,7 +408,9 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A start without space for its log blamed its witnesses](bugs/start-without-space-blames-witnesses.md)
 - [The status pages misled during outages and rebalancing](bugs/status-pages-in-outages.md)
 - [Stray and backslash-escaped quotes changed cells](bugs/stray-quotes-merge-rows.md)
+- [A copy by a scan and a stream lost the rows of a replacing range](bugs/stream-drop-deletes-replacing-range.md)
 - [A range addition without servers blocked all DDL of its table](bugs/stuck-range-addition-blocks-drop.md)
+- [A table of one test file failed another file](bugs/test-files-share-a-cluster.md)
 - [Text was rounded to the nearest float](bugs/text-rounded-to-float.md)
 - [The third audit](bugs/third-audit.md)
 - [`1.000` was read as 1 beside a column with decimal commas](bugs/thousands-beside-decimal-commas.md)
@@ -381,6 +419,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A rename that timed out took a name from another table's handles, and gave it to no table](bugs/timed-out-rename-of-rolling-table.md)
 - [Timeouts of many writes hung the whole client](bugs/timeouts-hang-the-client.md)
 - [Tokens, datasets and empty scans needed the leader master](bugs/tokens-in-master-outage.md)
+- [A large get of deleted keys failed with "the encoded row is malformed"](bugs/tombstones-truncate-a-get.md)
 - [A subtotal row at the start of a block was stored](bugs/total-row-at-block-start.md)
 - [A transient read error during a join lost rows](bugs/transient-read-error-defeats-join.md)
 - [Any unavailable tablet made short rolling ranges reject current rows](bugs/unavailable-tablet-delays-rolling-ranges.md)
@@ -390,6 +429,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [The only evidence of a range's drop was on a server that the recovery did not know](bugs/unknown-server-has-drop-evidence.md)
 - [One unreadable log block hid 128 KiB of records](bugs/unreadable-block-hides-its-folio.md)
 - [The advice of a refused recovery lost readable rows](bugs/unreadable-log-advice-loses-rows.md)
+- [The upgrade to 0.5.0, and its features through each client](bugs/upgrade-and-client-timings-0-5.md)
 - [The first start after 0.2.0 waits for every peer (open)](bugs/upgrade-from-0-2-waits-for-every-peer.md)
 - [The verdict missed a lost witness quorum, and tablets without an intact replica](bugs/verdict-lacked-witnesses-and-corruption.md)
 - [Two valid tables could not be restored](bugs/verified-backup-cannot-be-restored.md)

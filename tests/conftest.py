@@ -11,11 +11,16 @@ import pytest
 from nyala.local import LocalCluster, LocalClusterOptions
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def shared_cluster(tmp_path_factory):
-    """A cluster for the tests that inject no faults."""
+    """A cluster for a file's tests that inject no faults. Their load causes no split.
+
+    pytest-xdist assigns files to workers in a varying order, so no fixture has the session's scope.
+    """
     directory = tmp_path_factory.mktemp("cluster")
-    options = LocalClusterOptions(tserver_count=3, memory_limit="512MiB")
+    options = LocalClusterOptions(
+        tserver_count=3, memory_limit="512MiB", master_arguments=["--split-load=0"]
+    )
     with LocalCluster(directory).start(options) as cluster:
         yield cluster
         stopped_processes = [each for each in cluster.list_processes() if each.pid is None]
@@ -23,7 +28,7 @@ def shared_cluster(tmp_path_factory):
     shutil.rmtree(directory)
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def client(shared_cluster):
     with shared_cluster.connect() as client:
         yield client

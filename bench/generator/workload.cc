@@ -12,7 +12,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TableSpec, name, kind, hash_buckets, time_ran
                                    rows_per_range, retained_range_count, key_count, zipf_exponent,
                                    update_fraction, delete_fraction, typed_columns, range_duration,
                                    future_range_count, max_roll_count, key_ranges, version_column,
-                                   replay_fraction, hot_fraction, hot_width, hot_duration)
+                                   replay_fraction, hot_fraction, hot_width, hot_duration,
+                                   auto_split)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WriterSpec, rows_per_second, closed_loop, min_batch_rows,
                                    max_batch_rows, max_pending_batches)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SmallClientSpec, table, count, reads_per_second,

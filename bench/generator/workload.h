@@ -24,6 +24,7 @@ struct TableSpec {
   uint32_t time_ranges = 1;
   uint32_t row_bytes = 444;
   bool typed_columns = false;
+  bool auto_split = false;
   double history_retention = 0;
   uint64_t preload_row_count = 0;
 

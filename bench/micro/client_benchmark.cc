@@ -3,9 +3,13 @@
 #include <benchmark/benchmark.h>
 #include <unistd.h>
 
+#include <atomic>
+#include <chrono>
 #include <cstdlib>
 #include <ctime>
 #include <random>
+#include <sstream>
+#include <thread>
 
 #include "base/check.h"
 #include "nyala/client.h"
@@ -17,10 +21,23 @@ constexpr size_t kNumberColumnCount = 8;  // The first is the key.
 constexpr size_t kTextBytes = 380;        // Makes a row of 444 bytes.
 constexpr int64_t kKeyCount = 200'000;
 
-double GetThreadCpuNanos() {
+double GetCpuNanos(clockid_t clock_id = CLOCK_THREAD_CPUTIME_ID) {
   timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  clock_gettime(clock_id, &time);
   return static_cast<double>(time.tv_sec) * 1e9 + static_cast<double>(time.tv_nsec);
+}
+
+// Of the local processes that NYALA_SERVER_PIDS lists, separated by spaces.
+double GetServerCpuNanos() {
+  const char* pids = std::getenv("NYALA_SERVER_PIDS");  // NOLINT(concurrency-mt-unsafe)
+  std::istringstream stream(pids != nullptr ? pids : "");
+  double total_nanos = 0;
+  for (pid_t pid = 0; stream >> pid;) {
+    clockid_t clock_id{};
+    NYALA_CHECK(clock_getcpuclockid(pid, &clock_id) == 0, "no process has the ID ", pid);
+    total_nanos += GetCpuNanos(clock_id);
+  }
+  return total_nanos;
 }
 
 class TemporaryTable {
@@ -29,7 +46,8 @@ class TemporaryTable {
     TableDefinition definition{.name = absl::StrCat("client_benchmark_", getpid()),
                                .primary_key = {"number0"},
                                .hash_columns = {"number0"},
-                               .hash_bucket_count = static_cast<uint32_t>(tablet_count)};
+                               .hash_bucket_count = static_cast<uint32_t>(tablet_count),
+                               .auto_split = false};
     for (size_t index = 0; index < kNumberColumnCount; ++index) {
       definition.columns.push_back({.name = absl::StrCat("number", index)});
     }
@@ -41,6 +59,10 @@ class TemporaryTable {
   ~TemporaryTable() { client_.DropTable(table_->GetDescription()->name).IgnoreError(); }
 
   const Table& get() const { return *table_; }
+
+  Table OpenInNewClient() const {
+    return Connect().OpenTable(table_->GetDescription()->name).value();
+  }
 
   void WriteEveryKey() const;
 
@@ -85,7 +107,7 @@ void MeasureUpserts(benchmark::State& state) {
   std::vector<RowBatch> batches;
   for (int64_t index = 0; index < 8; ++index)
     batches.push_back(MakeRows(index * row_count, row_count));
-  const double start_nanos = GetThreadCpuNanos();
+  const double start_nanos = GetCpuNanos();
   size_t batch_index = 0;
   for ([[maybe_unused]] const auto iteration : state) {
     const RowBatch& rows = batches[batch_index++ % batches.size()];
@@ -93,7 +115,7 @@ void MeasureUpserts(benchmark::State& state) {
   }
   state.SetItemsProcessed(state.iterations() * row_count);
   state.counters["caller_ns_per_row"] =
-      (GetThreadCpuNanos() - start_nanos) / static_cast<double>(state.items_processed());
+      (GetCpuNanos() - start_nanos) / static_cast<double>(state.items_processed());
 }
 
 void MeasurePointReads(benchmark::State& state) {
@@ -105,6 +127,33 @@ void MeasurePointReads(benchmark::State& state) {
         table.get().GetRow({static_cast<int64_t>(random() % kKeyCount)}).value().has_value());
   }
   state.SetItemsProcessed(state.iterations());
+}
+
+// Arguments: the number of clients, each with one blocking caller, and whether they write.
+void MeasureSeparateClients(benchmark::State& state) {
+  const TemporaryTable table(/*tablet_count=*/6);
+  table.WriteEveryKey();
+  std::atomic<int64_t> request_count = 0;
+  std::vector<std::jthread> threads;
+  for (int64_t index = 0; index < state.range(0); ++index) {
+    threads.emplace_back([&, own_table = table.OpenInNewClient()](const std::stop_token& stop) {
+      for (std::mt19937_64 random(gettid()); !stop.stop_requested(); ++request_count) {
+        const auto key = static_cast<int64_t>(random() % kKeyCount);
+        NYALA_CHECK(state.range(1) != 0
+                        ? own_table.Write(Operation::kUpsert, MakeRows(key, 1)).status.ok()
+                        : own_table.GetRow({key}).value().has_value());
+      }
+    });
+  }
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  const double start_nanos = GetServerCpuNanos();
+  request_count = 0;
+  for ([[maybe_unused]] const auto iteration : state) {
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+  }
+  state.SetItemsProcessed(request_count);
+  state.counters["items_per_server_cpu_second"] =
+      1e9 * static_cast<double>(request_count) / (GetServerCpuNanos() - start_nanos);
 }
 
 // Arguments: the tablet count, and whether the scan is ordered.
@@ -125,6 +174,10 @@ BENCHMARK(MeasureUpserts)->Args({24, 24'000})->Iterations(40)->MeasureProcessCPU
 BENCHMARK(MeasureUpserts)->Args({4000, 2000})->Iterations(200)->MeasureProcessCPUTime();
 BENCHMARK(MeasureUpserts)->Args({24, 1})->Iterations(3000)->MeasureProcessCPUTime();
 BENCHMARK(MeasurePointReads)->Arg(4000)->Iterations(10'000)->MeasureProcessCPUTime();
+BENCHMARK(MeasureSeparateClients)
+    ->ArgsProduct({{1, 4, 32, 256}, {0, 1}})
+    ->Iterations(4)
+    ->UseRealTime();
 BENCHMARK(MeasureScans)->ArgsProduct({{24, 4000}, {0, 1}})->Iterations(10)->MeasureProcessCPUTime();
 
 }  // namespace

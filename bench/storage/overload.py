@@ -46,8 +46,9 @@ OVERLOAD_PERIOD_COUNT = 12
 class BatchSource:
     """Batch n writes version n + 2 to the next rows of a random permutation of the keys."""
 
-    def __init__(self, shipments: Shipments, operation: str) -> None:
+    def __init__(self, shipments: Shipments, tables: list[nyala.Table], operation: str) -> None:
         self._shipments = shipments
+        self._tables = tables
         self._operation = operation
         self._min_versions = shipments.versions.copy()
         self._versions = itertools.count(2)
@@ -67,11 +68,12 @@ class BatchSource:
             # A concurrent or failed write of the same keys may be applied after this one.
             min_version = min(pending_versions)
         versions = pa.array(np.full(len(indexes), version))
+        table = self._tables[version % len(self._tables)]
         if self._operation == "update":
-            self._shipments.table.update(keys.append_column("version", versions), timeout=timeout)
+            table.update(keys.append_column("version", versions), timeout=timeout)
         else:
             columns = [*keys.columns, indexes, versions, *self._other_columns]
-            self._shipments.table.upsert(pa.record_batch(columns, schema=SCHEMA), timeout=timeout)
+            table.upsert(pa.record_batch(columns, schema=SCHEMA), timeout=timeout)
         with self._lock:
             pending_versions.remove(version)
             self._min_versions[indexes] = min_version
@@ -149,6 +151,9 @@ class OpenLoop:
 @define_benchmark(__doc__, tserver_count=4, memory_limit_mib=256, memory_cap_mib=384)
 @click.option("--operation", type=click.Choice(["update", "upsert"]), default="update")
 @click.option("--factor", "factors", multiple=True, default=[1.5, 3.0], help="May be repeated.")
+@click.option(
+    "--clients", "client_count", type=click.IntRange(1), default=1, help="They share the load."
+)
 @click.option("--kill", "kills_server", is_flag=True, help="Kill a server early in each overload.")
 @click.option(
     "--row-count", type=click.IntRange(BATCH_ROW_COUNT), default=8_000_000, help=ROW_COUNT_HELP
@@ -162,6 +167,7 @@ def main(
     cluster: StorageCluster,
     operation: str,
     factors: tuple[float, ...],
+    client_count: int,
     kills_server: bool,
     row_count: int,
     timeout: float,
@@ -177,7 +183,10 @@ def main(
         history_retention=timedelta(seconds=10),
     )
     shipments.load_all_rows()
-    source = BatchSource(shipments, operation)
+    clients = [nyala.connect(cluster.local.masters) for _ in range(client_count)]
+    source = BatchSource(
+        shipments, [client.open_table("shipments") for client in clients], operation
+    )
     time.sleep(period)  # Compaction catches up.
     with BackgroundLoad(
         lambda _: source.send_batch(WRITE_TIMEOUT_SECONDS), CLOSED_LOOP_THREAD_COUNT

@@ -76,7 +76,12 @@ def measure_parquet_row_bytes(rows: pa.Table) -> float:
 def main(cluster: StorageCluster, sensor_count: int, round_count: int, idle_seconds: float) -> None:
     rows = pa.Table.from_batches(generate_readings(sensor_count, round_count))
     table = cluster.client.create_table(
-        "readings", rows.schema, PRIMARY_KEY, hash_columns=["sensor_id"], hash_buckets=6
+        "readings",
+        rows.schema,
+        PRIMARY_KEY,
+        hash_columns=["sensor_id"],
+        hash_buckets=6,
+        auto_split=False,
     )
     with table.writer() as writer:
         for batch in rows.to_batches():

@@ -101,6 +101,7 @@ typedef struct NyalaTableSettings {
   const NyalaRollingRanges* rolling_ranges;
   int64_t hash_bucket_count;
   int64_t history_retention_ms;
+  int64_t auto_split;  // Positive turns it on, and negative off. A new table has it by default.
 } NyalaTableSettings;
 
 typedef struct NyalaTableDefinition {
@@ -110,6 +111,7 @@ typedef struct NyalaTableDefinition {
   NyalaNames range_columns;
   const char* version_column;
   int64_t replication_factor;
+  NyalaNames atomic_key_columns;
 } NyalaTableDefinition;
 
 typedef struct NyalaTableAlteration {
@@ -135,6 +137,9 @@ NyalaError* NyalaOpenTable(const NyalaClient* client, const char* name, int64_t 
                            NyalaTable** table);
 NyalaError* NyalaAlterTable(const NyalaTable* table, const NyalaTableAlteration* alteration,
                             int64_t timeout_ms);
+// Splits the tablet that has `key`, the values of all key columns, so that `key` starts a tablet.
+// If the table has atomic key columns, only those count, and `key` may end after them.
+NyalaError* NyalaSplitTablet(const NyalaTable* table, const NyalaList* key, int64_t timeout_ms);
 void NyalaFreeTable(NyalaTable* table);
 
 // These describe the latest version that the client has seen.
@@ -142,6 +147,7 @@ void NyalaExportTableSchema(const NyalaTable* table, struct ArrowSchema* schema)
 NyalaList* NyalaGetPrimaryKey(const NyalaTable* table);
 NyalaList* NyalaGetColumnNames(const NyalaTable* table);
 NyalaList* NyalaGetVersionColumn(const NyalaTable* table);  // One name, or none.
+NyalaList* NyalaGetAtomicKeyColumns(const NyalaTable* table);
 
 // Linearizable. `row` gets each column's name and value in turn, or nothing if there is no row.
 NyalaError* NyalaGetRow(const NyalaTable* table, const NyalaList* key, int64_t timeout_ms,
@@ -165,8 +171,26 @@ enum NyalaRowErrorCode {
   kNyalaKeyNotFound = 1,
   kNyalaInvalidValue = 2,
   kNyalaNoRange = 3,
-  kNyalaNotWritten = 4,  // The row may be valid: the write failed after other rows were applied.
+  // The row may be valid: the write failed after other rows were applied, or another row of its
+  // atomic write was rejected.
+  kNyalaNotWritten = 4,
+  kNyalaConditionFailed = 5,
 };
+
+// Either `schema` and `array`, as in NyalaWriteArrow(), or the arguments of NyalaWriteValues().
+typedef struct NyalaRows {
+  NyalaNames columns;
+  const NyalaList* values;
+  struct ArrowSchema* schema;
+  struct ArrowArray* array;
+} NyalaRows;
+
+// The fields are those of nyala::RowOperation. See docs/conditional-writes.md.
+typedef struct NyalaRowOperation {
+  int64_t operation;
+  const NyalaRows* rows;
+  const NyalaRows* expected;  // NULL, one row for all `rows`, or one for each.
+} NyalaRowOperation;
 
 // The fields are those of nyala::TaskAttempt.
 typedef struct NyalaTaskAttempt {
@@ -192,13 +216,21 @@ NyalaError* NyalaWriteArrow(NyalaWriter* writer, int32_t operation, struct Arrow
                             struct ArrowArray* rows, int64_t timeout_ms, NyalaWrite** write);
 NyalaError* NyalaWriteValues(NyalaWriter* writer, int32_t operation, NyalaNames columns,
                              const NyalaList* values, int64_t timeout_ms, NyalaWrite** write);
+// Likewise. Both release all Arrow data. The second applies all rows at one timestamp, or none, and
+// its `operations` end with NULL.
+NyalaError* NyalaWriteOperation(NyalaWriter* writer, const NyalaRowOperation* operation,
+                                int64_t timeout_ms, NyalaWrite** write);
+NyalaError* NyalaWriteAtomically(NyalaWriter* writer, const NyalaRowOperation* const* operations,
+                                 int64_t timeout_ms, NyalaWrite** write);
 
 // Returns whether the write has its result. Blocks for at most `wait_ms`, which may be 0.
 int32_t NyalaWaitForWrite(const NyalaWrite* write, int64_t wait_ms);
-// The next three wait for the result. A scan at `timestamp`, which is always set, has the rows.
+// The next four wait for the result. A scan at `timestamp`, which is always set, has the rows.
 NyalaError* NyalaGetWriteResult(const NyalaWrite* write, uint64_t* timestamp);
 // Gives the index, the NyalaRowErrorCode and the message of each rejected row in turn.
 NyalaList* NyalaListRowErrors(const NyalaWrite* write);
+// Gives the index of each row that the version column has ignored.
+NyalaList* NyalaListIgnoredRows(const NyalaWrite* write);
 // After kNyalaOutcomeUnknown: continues the write under its identity, so that it applies once.
 NyalaError* NyalaRetryWrite(const NyalaWrite* write, int64_t timeout_ms, NyalaWrite** retry);
 // After kNyalaOutcomeUnknown: 1 if a retry may find the outcome, or 0 if it stays unknown.
@@ -272,6 +304,39 @@ void NyalaExportScanSchema(const NyalaScanner* scanner, struct ArrowSchema* sche
 // After the last batch, `batch->release` is NULL.
 NyalaError* NyalaReadBatch(NyalaScanner* scanner, struct ArrowArray* batch);
 void NyalaFreeScanner(NyalaScanner* scanner);
+
+// Change streams. See docs/change-streams.md.
+
+typedef struct NyalaChangeStream NyalaChangeStream;  // For one thread at a time.
+typedef struct NyalaChangeBatch NyalaChangeBatch;
+
+typedef struct NyalaChangeStreamOptions {
+  const uint64_t* start_timestamp;  // Without it or a cursor, the stream starts now.
+  const char* cursor;
+  uint64_t cursor_size;
+  int64_t consumer_index;
+  int64_t consumer_count;
+  int64_t resolved_interval_ms;
+} NyalaChangeStreamOptions;
+
+NyalaError* NyalaStreamChanges(const NyalaTable* table, const NyalaChangeStreamOptions* options,
+                               int64_t timeout_ms, NyalaChangeStream** stream);
+// The resolved timestamp before the first batch.
+uint64_t NyalaGetStreamStartTimestamp(const NyalaChangeStream* stream);
+// The stream continues after kNyalaUnavailable. Other errors are final.
+NyalaError* NyalaReadChanges(NyalaChangeStream* stream, int64_t timeout_ms,
+                             NyalaChangeBatch** batch);
+void NyalaFreeChangeStream(NyalaChangeStream* stream);
+
+// The drops precede the batch's rows. `ranges` gets for each its timestamp, and then for its lower
+// and its upper bound the number of values and those values.
+NyalaError* NyalaListDroppedRanges(const NyalaChangeBatch* batch, NyalaList** ranges);
+uint64_t NyalaGetChangeSchemaVersion(const NyalaChangeBatch* batch);
+void NyalaExportChangeSchema(const NyalaChangeBatch* batch, struct ArrowSchema* schema);
+void NyalaExportChangeRows(const NyalaChangeBatch* batch, struct ArrowArray* rows);
+uint64_t NyalaGetResolvedTimestamp(const NyalaChangeBatch* batch);
+NyalaList* NyalaGetChangeCursor(const NyalaChangeBatch* batch);  // One binary value.
+void NyalaFreeChangeBatch(NyalaChangeBatch* batch);
 
 #ifdef __cplusplus
 }

@@ -9,6 +9,7 @@
 
 #include "absl/status/statusor.h"
 #include "base/task_attempt.h"
+#include "nyala/access.h"
 #include "nyala/future.h"
 #include "nyala/scanner.h"
 #include "nyala/table.h"
@@ -35,6 +36,8 @@ struct ClientOptions {
   // While the writes of Table::WriteAsync() that have no result hold this much memory, a further
   // one is not applied, and fails at once with ResourceExhausted.
   uint64_t max_async_write_bytes = 1 * kGiB;
+  // Unless empty, the client has only this user's grants. Needs the role `admin` or `node`.
+  std::string acting_user_name;
 };
 
 // Thread-safe and cheap to copy. Copies, and the tables opened from them, share one set of
@@ -81,6 +84,14 @@ class Client {
   absl::StatusOr<std::vector<TableDescriptionRef>> ListTables(
       Duration timeout = kDefaultTimeout) const {
     return ListTablesAsync(timeout).Get();
+  }
+
+  // Sorted. Fetches no schemas.
+  Future<absl::StatusOr<std::vector<std::string>>> ListTableNamesAsync(
+      Duration timeout = kDefaultTimeout) const;
+  absl::StatusOr<std::vector<std::string>> ListTableNames(
+      Duration timeout = kDefaultTimeout) const {
+    return ListTableNamesAsync(timeout).Get();
   }
 
   // `token` is from Table::CreateScanTokens(), in any process.
@@ -167,6 +178,34 @@ class Client {
   Future<absl::StatusOr<uint32_t>> FinalizeUpgradeAsync(Duration timeout = kDefaultTimeout) const;
   absl::StatusOr<uint32_t> FinalizeUpgrade(Duration timeout = kDefaultTimeout) const {
     return FinalizeUpgradeAsync(timeout).Get();
+  }
+
+  // Access control. A new grant applies once its call returns, and a revocation within 5 s.
+
+  Future<absl::Status> AddGrantAsync(Grant grant, Duration timeout = kDefaultTimeout) const;
+  absl::Status AddGrant(Grant grant, Duration timeout = kDefaultTimeout) const {
+    return AddGrantAsync(std::move(grant), timeout).Get();
+  }
+
+  // An empty pattern and Privilege::kAny match all. Gives NotFound if no grant matches.
+  Future<absl::Status> RevokeGrantsAsync(Grant filter, Duration timeout = kDefaultTimeout) const;
+  absl::Status RevokeGrants(Grant filter, Duration timeout = kDefaultTimeout) const {
+    return RevokeGrantsAsync(std::move(filter), timeout).Get();
+  }
+
+  // Permanent. `serial_number` is hexadecimal. Has no effect on a certificate with the role `node`.
+  Future<absl::Status> RevokeCertificateAsync(std::string serial_number,
+                                              Duration timeout = kDefaultTimeout) const;
+  absl::Status RevokeCertificate(std::string serial_number,
+                                 Duration timeout = kDefaultTimeout) const {
+    return RevokeCertificateAsync(std::move(serial_number), timeout).Get();
+  }
+
+  // A user gets only that user's grants.
+  Future<absl::StatusOr<AccessPolicy>> GetAccessPolicyAsync(
+      Duration timeout = kDefaultTimeout) const;
+  absl::StatusOr<AccessPolicy> GetAccessPolicy(Duration timeout = kDefaultTimeout) const {
+    return GetAccessPolicyAsync(timeout).Get();
   }
 
   // Checks once. A cluster that cannot be reached is reported as unhealthy.

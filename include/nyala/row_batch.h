@@ -48,6 +48,15 @@ class RowBatch {
   std::shared_ptr<const client::RowSource> source_;
 };
 
+// What a write does with some rows. See docs/conditional-writes.md.
+struct RowOperation {
+  Operation operation = Operation::kUpsert;
+  RowBatch rows;
+  // One row for all of `rows`, or one for each. A row is applied only if the stored row has these
+  // values. A row that does not exist is null in every column. An insert has no expected values.
+  std::optional<RowBatch> expected = std::nullopt;
+};
+
 // Collects rows of Values.
 class RowBatchBuilder {
  public:

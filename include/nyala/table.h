@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "nyala/change_stream.h"
 #include "nyala/future.h"
 #include "nyala/row_batch.h"
 #include "nyala/scanner.h"
@@ -39,6 +40,17 @@ class Table {
                                  Duration timeout = kDefaultTimeout) const;
   WriteResult Write(Operation operation, RowBatch rows, Duration timeout = kDefaultTimeout) const;
 
+  // The same, with expected values. A row that does not meet them gets kConditionFailed.
+  Future<WriteResult> WriteAsync(RowOperation operation, Duration timeout = kDefaultTimeout) const;
+  WriteResult Write(RowOperation operation, Duration timeout = kDefaultTimeout) const;
+
+  // Applies all rows of `operations`, in order and at one timestamp, or none. They must be equal in
+  // the table's atomic key columns. If one is rejected, the others get kNotWritten.
+  Future<WriteResult> WriteAtomicallyAsync(std::vector<RowOperation> operations,
+                                           Duration timeout = kDefaultTimeout) const;
+  WriteResult WriteAtomically(std::vector<RowOperation> operations,
+                              Duration timeout = kDefaultTimeout) const;
+
   // Waits again for a write of this client whose outcome was kUnknown, and which has been resent
   // under its original identity since then.
   Future<WriteResult> RetryWriteAsync(const WriteResult& unknown,
@@ -68,13 +80,35 @@ class Table {
     return CreateScanTokensAsync(std::move(options)).Get();
   }
 
+  // Follows every version that a snapshot can see after a timestamp or a cursor.
+  Future<absl::StatusOr<ChangeStream>> StreamChangesAsync(ChangeStreamOptions options = {}) const;
+  absl::StatusOr<ChangeStream> StreamChanges(ChangeStreamOptions options = {}) const {
+    return StreamChangesAsync(std::move(options)).Get();
+  }
+
   Future<absl::Status> AlterAsync(TableAlteration alteration,
                                   Duration timeout = kDefaultTimeout) const;
   absl::Status Alter(TableAlteration alteration, Duration timeout = kDefaultTimeout) const {
     return AlterAsync(std::move(alteration), timeout).Get();
   }
 
-  // Asks the leader master for every tablet, in partition key order, and caches the locations.
+  // Splits the tablet that has each of `keys`, so that the key is the first of a tablet. No row
+  // need have the key. Idempotent, and a split that has begun continues after a timeout. If the
+  // table has atomic key columns, only those count, and a key may end after them.
+  Future<absl::Status> SplitTabletsAsync(std::vector<PrimaryKey> keys,
+                                         Duration timeout = kDefaultTimeout) const;
+  absl::Status SplitTablet(PrimaryKey key, Duration timeout = kDefaultTimeout) const {
+    return SplitTabletsAsync({std::move(key)}, timeout).Get();
+  }
+
+  // Succeeds once no tablet server has a value that was deleted or overwritten before this call.
+  // Earlier snapshots expire. Gives FailedPrecondition, which names them, if a server does not
+  // answer or keeps quarantined data. See docs/purge.md.
+  Future<absl::Status> PurgeAsync(PurgeOptions options = {}) const;
+  absl::Status Purge(PurgeOptions options = {}) const { return PurgeAsync(options).Get(); }
+
+  // Asks the leader master for every tablet, in the order of partition keys and then of primary
+  // keys, and caches the locations.
   Future<absl::StatusOr<std::vector<TabletLocation>>> ListTabletsAsync(
       Duration timeout = kDefaultTimeout) const;
   absl::StatusOr<std::vector<TabletLocation>> ListTablets(

@@ -70,8 +70,14 @@ struct TableDefinition {
   Duration history_retention = 24h;
   // Unless it is empty, a write with a lower value in this column than the stored row's is ignored.
   std::string version_column;
+  // A prefix of `primary_key`, which includes all hash and range columns. Rows that are equal in it
+  // always share a tablet, and Table::WriteAtomically() can write them together.
+  std::vector<std::string> atomic_key_columns;
   std::vector<Range> ranges;  // Instead of `range_bounds` and `range_splits`. May leave gaps.
   std::optional<RollingRanges> rolling_ranges;  // Divides a last range without an upper bound.
+  // The masters split large and busy tablets. Clients before release 0.5.0 cannot use such a table
+  // after its first split.
+  bool auto_split = true;
 };
 
 // All steps are applied as one.
@@ -87,6 +93,13 @@ struct TableAlteration {
   // For restores. Unless empty, the alteration fails if the table has another name, and a rename
   // ends the scans of earlier timestamps and the writes of the handles with that name.
   std::string expected_name;
+  std::optional<bool> auto_split;
+};
+
+struct PurgeOptions {
+  // A table with a version column then accepts any version for a key that was deleted.
+  bool forget_deleted_keys = false;
+  Duration timeout = 1h;
 };
 
 // One version of a table's catalog entry.
@@ -95,6 +108,8 @@ struct TableDescription {
     schema::KeyRange range;
     Timestamp timestamp = 0;
     bool is_provisional = false;  // `timestamp` rises once the masters reach all tablets again.
+    bool is_merged = false;       // It covers several expired drops, and the ranges between them.
+    Timestamp provisional_timestamp = 0;  // The value from which `timestamp` rose, or 0.
   };
 
   struct FormerColumnName {
@@ -119,15 +134,25 @@ struct TableDescription {
   // Of `ranges`. The count in `partition_schema` is the default for new ones.
   schema::BucketLayout bucket_layout;
   std::optional<RollingRanges> rolling_ranges;
+  bool auto_split = false;
 };
 
 using TableDescriptionRef = std::shared_ptr<const TableDescription>;
 
 struct RowError {
-  // With kNotWritten the row may be valid: the write failed after other rows were applied.
-  enum class Code { kKeyExists, kKeyNotFound, kInvalidValue, kNoRange, kNotWritten };
+  // With kNotWritten the row may be valid: the write failed after other rows were applied, or
+  // another row of its atomic write was rejected.
+  enum class Code {
+    kKeyExists,
+    kKeyNotFound,
+    kInvalidValue,
+    kNoRange,
+    kNotWritten,
+    kConditionFailed
+  };
 
-  size_t index = 0;  // Within the RowBatch.
+  size_t index =
+      0;  // Within the RowBatch. The rows of an atomic write count across its operations.
   Code code = Code::kInvalidValue;
   std::string message;
 };
@@ -149,6 +174,8 @@ struct WriteResult {
   std::shared_ptr<client::WriteOperation> operation;  // The identity of a kUnknown write.
   // For kUnknown: a retry may still find the outcome. If false, it stays unknown for good.
   bool can_retry = false;
+  // The sorted indexes of the rows that the version column has ignored, from feature level 4.
+  std::vector<size_t> ignored_rows;
 };
 
 struct GetResult {
@@ -193,6 +220,9 @@ struct ScanOptions {
   // column, `_is_deleted`. The other value columns of a deleted row are null. Such a scan has no
   // filter, order or query.
   std::optional<Timestamp> change_start_timestamp;
+  // For promotions, from feature level 4: that scan returns instead the state of each such key at
+  // `change_start_timestamp`. A key that had no row is deleted.
+  bool returns_start_states = false;
   // Lets that scan leave out the ranges that were dropped in its interval, instead of failing.
   bool skips_dropped_ranges = false;
   // For backups: leaves out every dropped range, also one that existed at `timestamp`.
@@ -204,6 +234,9 @@ struct ScanOptions {
   // For backups, which identify columns by position: the scan and its tokens stay valid when the
   // name of a column passes to another one.
   bool ignores_column_names = false;
+  // For standby tables, which identify tables and columns by ID: also permits a timestamp at which
+  // their names had another meaning.
+  bool ignores_former_names = false;
   // The values in `filters` and `query` are in the units of this schema's columns. The scan fails
   // if such a column has been replaced by one with other units. Null is the table's cached schema.
   schema::SchemaRef value_schema;
@@ -225,6 +258,11 @@ struct TabletLocation {
   schema::KeyRange partition;
   std::string leader_address;  // Empty if unknown.
   std::vector<std::string> voter_addresses;
+  // Within its partition, the tablet has the primary keys from `key_start` to before `key_end`.
+  // Each holds the values of the first key columns, and is empty if no split has set that bound.
+  std::vector<Value> key_start;
+  std::vector<Value> key_end;
+  uint64_t root_tablet_id = 0;  // The partition's only tablet before any split.
 };
 
 // See docs/operations.md.
@@ -314,10 +352,21 @@ struct ClusterActivity {
     double scan_requests_per_second = 0;
     double bytes_per_second = 0;
   };
+  // Of a server or a table, over its replicas, or of a tablet, on its leader.
+  struct Usage {
+    uint64_t id = 0;
+    std::string name;         // The server's address, or the table's name.
+    double load_percent = 0;  // Of one core, estimated from the requests.
+    uint64_t data_bytes = 0;
+  };
 
   std::vector<RunningScan> scans;
   std::vector<ClientLoad> clients;
   uint32_t unanswered_server_count = 0;
+  // The busiest and the largest, by load.
+  std::vector<Usage> servers;
+  std::vector<Usage> tables;
+  std::vector<Usage> tablets;
 };
 
 struct ClusterCheckOptions {

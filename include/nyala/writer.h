@@ -40,11 +40,16 @@ class Writer {
   // callback. `timeout` starts after that.
   Future<WriteResult> WriteAsync(Operation operation, RowBatch rows,
                                  Duration timeout = kDefaultTimeout);
+  Future<WriteResult> WriteAsync(RowOperation operation, Duration timeout = kDefaultTimeout);
+  Future<WriteResult> WriteAtomicallyAsync(std::vector<RowOperation> operations,
+                                           Duration timeout = kDefaultTimeout);
 
   // The two steps of WriteAsync(), for a caller that must not block without a limit. The second
   // gives nullopt if there is no capacity within `capacity_timeout`, and may then be repeated.
   using PreparedWrite = std::shared_ptr<client::WriteOperation>;
   PreparedWrite PrepareWrite(Operation operation, RowBatch rows) const;
+  PreparedWrite PrepareWrite(RowOperation operation) const;
+  PreparedWrite PrepareAtomicWrite(std::vector<RowOperation> operations) const;
   std::optional<Future<WriteResult>> TryWriteAsync(const PreparedWrite& write, Duration timeout,
                                                    Duration capacity_timeout);
 
@@ -58,6 +63,8 @@ class Writer {
 
  private:
   struct State;
+
+  Future<WriteResult> StartWrite(const PreparedWrite& write, Duration timeout);
 
   Table table_;
   std::shared_ptr<State> state_;

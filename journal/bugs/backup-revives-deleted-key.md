@@ -11,6 +11,11 @@ restored table accepted a late write of version 5.
 **Fix.** In a table with a version column, a superseded tombstone goes to the history like a row, and scans of history
 mask tombstones. Release 0.3.0 would return such a tombstone as a row, so they are written from feature level 3 on.
 
+**Recurrence in a new cluster.** The test failed once under load. In 2 of 10 starts, `create_table` returned while the catalog had
+no level and the tablet servers were at level 1, until their next heartbeat up to 0.5 s later. Flushes in that interval dropped
+the tombstones. Now a creation waits for the catalog's level, and `CreateReplicasRequest` carries it. Waiting for the heartbeats
+instead would delay the first table by up to 1 s. See `test_first_table_of_a_cluster_has_its_feature_level`.
+
 **Rejected.** The backup cannot infer the version from the later row. A history row with an empty interval would be
 invisible to 0.3.0, but would expire with its begin instead of its end.
 

@@ -44,3 +44,14 @@ their third witness. A second failure in that minute does stop the tablets.
 
 **Tests.** `MasterWitnessTest.HealthyVerdictAfterTheRepairOfAWipedServerSurvivesTheNextFailure` and
 `VerdictAfterInitializationWaitsForTheChoiceOfWitnesses`.
+
+## The verdict returned to `changing_witnesses`
+
+**Symptom.** A benchmark's last check failed just after a healthy verdict. The guess was that the verdict had come too early.
+
+**Cause.** The guess was wrong. Up to 10 s after a server returns, the others take it back in place of a master. They reported every
+unfinished change, although four or five live witnesses on each side of it survive any one failure.
+
+**Fix.** Such a change is no finding. Waiting for it instead would delay each verdict by up to 10 s, and add no tolerance of one failure.
+
+**Test.** `MasterWitnessTest.HealthyVerdictAfterTheReturnOfAServerLasts`, which failed in 2 of its 16 seeds.

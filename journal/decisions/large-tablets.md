@@ -40,3 +40,28 @@ converged: about 1 s passes between two copies, without a limit. The log must ho
 | 20 million rows, on one disk | 5.6 GB | 33 s | 178,000 | 299, 8,520 |
 
 Both needed one copy, and passed their checks. The cause of the long stalls in the second was not found.
+
+## Resuming a copy
+
+A copy wrote one file, which any error discarded. At 100 MB/s, a 10 GB tablet so needed 100 s without one silence of 400 ms.
+
+| Option | Verdict |
+|---|---|
+| Repeat the failed fetch | Added second, for large tablets, since one segment can have most of their bytes. It covers no restart of the source. |
+| Finish the file when the copy fails | Not built: it leaves a partial extent in it, and a 10 GB file frees its space only as a whole. |
+| End a file with the first extent beyond 32 MiB, and list the finished extents as held in the next request | Chosen. The source needs no change. An interruption loses the last file. |
+| Log the finished extents, for a restart of the receiver | Not built: it needs a record type, and a rule for when they expire. |
+
+In `InterruptedCopyTest`, an interruption after 30 of 40 extents costs less than three more, instead of 30.
+
+## A state that outgrew its copy
+
+`KnownIssueRepeatedCopiesDoNotGainOnAGrowingState` was blamed on the writes. **In fact no byte of an extent ever arrived.** The checkpoint's
+state came in the first response, which took longer than the connection's silence timeout, and later than the 10 s after which the
+source forgets an idle copy. A master's whole catalog is such a state. States beyond 2 MiB in a copy now travel in its stream.
+
+That copy then ended after 9 s, with 8,300 entries to catch up. Two writes for every three sent would have taken until 95 s, so an
+active limit now admits one. The writers get half as much for half as long. The test needs one copy now, so it no longer expects a second.
+
+Limiting the writes during a first copy would bound the backlog too. It was rejected: eight copies share the receiver's rate, so a
+tablet that catch-up could easily follow would be slowed.

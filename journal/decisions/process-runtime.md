@@ -2,15 +2,21 @@
 
 Options here were compared by reasoning unless a figure is given.
 
-## Asio only reports readiness
+## The loop uses epoll directly
 
-`async_read_some` needs a buffer for every idle connection, and a server has thousands. So the loop
-uses `async_wait`, and then reads into a buffer that exists only while a frame is incomplete. That
-costs one `epoll_ctl` per read, where `async_read_some` would cost one failed `recv`.
+The first version used Asio only for readiness, since `async_read_some` needs a buffer for every idle connection. That cost
+one `epoll_ctl` per read, and one or two more `epoll_wait` calls per iteration. Asio cannot keep a registration without an operation,
+and does not expose its epoll descriptor, so `Poller` replaced it. libuv and libevent also run callbacks inside their poll, which
+the phases below and `RunOrPost()` rule out.
 
-Silence detection must first see everything that is in the sockets. A task posted to Asio runs
-*before* the handlers of the next poll, and `poll()` never returns while handlers start new
-operations that are ready. So handlers only queue a task, and the loop has explicit phases.
+| `proxy`, both clusters at once on a busy machine | System calls per row | CPU, us per row |
+|---|---|---|
+| Asio | 9.1 | 90.3 |
+| `Poller` | 6.7 | 88.5 |
+
+Silence detection must first see everything that is in the sockets. So the loop has explicit phases, one poll reports
+every ready socket, and it polls again before it runs a timer. Sockets are level-triggered, which needs no list of
+half-read ones.
 
 Workers start on demand and exit after 5 s. With one condition variable, light load would rotate
 through all threads and keep them alive, so idle workers form a stack.

@@ -55,3 +55,12 @@ Only the chosen ones were built. The others were rejected by reasoning.
 - A repetition reports the time from before the salvaged entries were added, which may be earlier than necessary.
 
 **Tests.** `tests/unit/recovery`, and `test_survivor_verification.py` with real servers and the export.
+
+**Layouts.** `DamagedSurvivorTest` runs with stored fingerprints and with the default layout, whose extents have a sixth of the bytes. Three
+cases had failed in the latter, each because its set-up no longer produced its state, not through a bug:
+
+- In two, a scrub found the damage within the 1 s before the majority was lost, and a copy repaired it. The recovery then had nothing to join.
+- In `ManyRarelyReadableBlocksDoNotPreventTheRecovery`, 2 of 16 seeds left the other survivor without the whole first stripe, so the damage
+  overlapped (inferred: its directories are in the failing blocks). The result reported the corruption, and that survivor was retained.
+
+With the set-up adapted for the default layout only, all 26 cases pass with 12 seeds.

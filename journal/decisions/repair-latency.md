@@ -78,3 +78,39 @@ Five servers barely hold this load: after the repair, p99.9 is often twice that 
 That rule was measured only on a machine whose virtual CPUs waited 135 to 500 s per run for their host. Repairs
 took 10.2, 4.1, 4.4 and 9.3 s, with ratios of 8.8, 7.3, 3.4 and 4.8. A fifth run was overloaded before its fault,
 and requests failed. **Neither target is shown.**
+
+## Copies were limited twice
+
+**Roofline.** `steady/silent-loss` copies about 4.3 GB. Its one disk takes 0.9 to 2.3 GB/s, of which the logs, flushes and compactions use 0.6.
+Reading and writing each byte once so takes at least 5 s. Each server's write rate, 130 to 250 MB/s for all of its background work, allows about 8 s.
+
+**Measurement.** Metrics every 0.5 s, and the phases of each download, in `steady/silent-loss` with the fault after 50 s.
+
+| Suspect | Finding |
+|---|---|
+| The master's rounds | All 2,000 replacements started within one sample. |
+| Waiting for the source's flush; the syncs of a file | 20 and 33 ms of a download's 620 ms |
+| Installations and the loop | 20 us for each tablet. In a profile, receiving the bytes grew most. |
+| The network's delay window | A minimum of 1 MiB changed nothing: 3.68 against 3.69 s. |
+| **The worker limit** | It fell to about one worker for all reads and writes of a server, at 8 ms per MB. The rate fell from 590 to 160 MB/s. |
+
+A worker's time includes its waits for the disk and for the byte rate. Both limits follow the same log syncs, so each slowdown counted twice.
+The lower bound of the worker limit now follows the loop's idle time, up to 4. With a fixed 4, a repair of 1.05 GB took 3.7 s instead of 5.8 s
+on a shared machine with a load average of 50 to 70. Its peak was then the byte rate.
+
+The byte rate has a floor of 8 MiB/s, which a failing disk may not reach. So the bound also keeps the chunks in flight below 100 ms, by their recent
+peak, and starts at the group's own. **Wrong guess:** a stall of 5 s on the 0.5 MiB/s disks of `OverloadGoodputTest` prompted that rule, but occurred
+without the added workers too.
+
+With the bound by idle time alone, alternately on that machine at a load average of 80 to 100, 0.97 GB took 4.2, 4.8 and 3.4 s, against 4.3 and 5.6 s.
+The loops were starved there, so that is no clear gain. The write p99 in the repair was 227, 500 and 250 ms, against 299 and 557.
+
+## Catch-up from a cold log did not end
+
+Once full log files left the page cache, two repairs of `steady/silent-loss` were unfinished after 90 s, although every byte had been copied.
+The cause was read from the code, not traced. A tablet caught up only if it applied no entry during a read of the log, since that entry
+needed the next read. And all tablets shared the reads, so slow ones could gain on none of them.
+
+The leader now keeps those payloads until the read ends, up to one peer window for each tablet, and a tablet whose backlog exceeds a round stays first.
+`CatchUpReadsNoEntryThatIsAppliedDuringItsLastRead` needs one read instead of four. The turns have no test of their own: a first one, with 30 tablets on a slow
+disk, passed without either change.

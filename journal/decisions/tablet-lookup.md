@@ -32,7 +32,9 @@ These were rejected by their sizes, without a prototype.
 `nyala-simulate --seed 1 --count 100 --hashes` gives the same 100 hashes with and without the change, on top
 of d0e1997d. A hash covers all event times and all bytes sent or written.
 
-## What still assumes one tablet per partition
+## What still assumed one tablet per partition
+
+[split-routing.md](split-routing.md) has since changed the client's side of this list, except `ChooseRangeKeys`.
 
 Each of these needs a new format: location pages, scan tokens, `CreateReplicasRequest`, the tablet lists of
 the catalog, a tablet's stored state, the evidence and range selection of master recovery, and backup parts.

@@ -96,6 +96,21 @@ absl::StatusOr<uint64_t> ParseScanId(const std::string& text) {
       absl::StrFormat("scan_id is '%s', but must be 16 hexadecimal digits", text));
 }
 
+// A null `id_field` leaves the ID out.
+nb::list ExportUsages(const std::vector<ClusterActivity::Usage>& usages, const char* name_field,
+                      const char* id_field = nullptr) {
+  nb::list entries;
+  for (const ClusterActivity::Usage& usage : usages) {
+    nb::dict entry;
+    if (id_field != nullptr) entry[id_field] = usage.id;
+    entry[name_field] = usage.name;
+    entry["load_percent"] = usage.load_percent;
+    entry["data_bytes"] = usage.data_bytes;
+    entries.append(entry);
+  }
+  return entries;
+}
+
 nb::dict ExportActivity(const ClusterActivity& activity) {
   nb::list scans;
   for (const ClusterActivity::RunningScan& running : activity.scans) {
@@ -121,6 +136,9 @@ nb::dict ExportActivity(const ClusterActivity& activity) {
     clients.append(client);
   }
   nb::dict result;
+  result["servers"] = ExportUsages(activity.servers, "address");
+  result["tables"] = ExportUsages(activity.tables, "table");
+  result["tablets"] = ExportUsages(activity.tablets, "table", "tablet_id");
   result["scans"] = scans;
   result["clients"] = clients;
   result["unanswered_server_count"] = activity.unanswered_server_count;
@@ -169,12 +187,14 @@ void DefineClientClass(nb::module_& module) {
   using Self = const Handle<Client>&;
   nb::class_<Handle<Client>>(module, "Client")
       .def_static("connect",
-                  [](const std::string& masters, const std::string& certificate_directory) {
+                  [](const std::string& masters, const std::string& certificate_directory,
+                     const std::string& acting_user_name) {
                     // Python's callers of WriteAsync() block, which bounds their memory.
                     return Handle(GetValueOrRaise(Client::Connect(
                         ClientOptions{.masters = masters,
                                       .certificate_directory = certificate_directory,
-                                      .max_async_write_bytes = UINT64_MAX})));
+                                      .max_async_write_bytes = UINT64_MAX,
+                                      .acting_user_name = acting_user_name})));
                   })
       .def("close", [](Self self) { CallWithoutGil([&client = self.get()] { client.Close(); }); })
       .def("create_table",
@@ -190,6 +210,11 @@ void DefineClientClass(nb::module_& module) {
       .def("drop_table",
            [](Self self, const std::string& name, double timeout) {
              RaiseIfError(AwaitResult(self.get().DropTableAsync(name, ConvertSeconds(timeout))));
+           })
+      .def("list_table_names",
+           [](Self self, double timeout) {
+             return GetValueOrRaise(
+                 AwaitResult(self.get().ListTableNamesAsync(ConvertSeconds(timeout))));
            })
       .def("list_tables",
            [](Self self, double timeout) {
@@ -252,6 +277,36 @@ void DefineClientClass(nb::module_& module) {
            [](Self self, double timeout) {
              return GetValueOrRaise(
                  AwaitResult(self.get().FinalizeUpgradeAsync(ConvertSeconds(timeout))));
+           })
+      .def("add_grant",
+           [](Self self, std::string user_name, std::string pattern, uint8_t privilege,
+              double timeout) {
+             RaiseIfError(AwaitResult(self.get().AddGrantAsync(
+                 {std::move(user_name), std::move(pattern), Privilege{privilege}},
+                 ConvertSeconds(timeout))));
+           })
+      .def("revoke_grants",
+           [](Self self, std::string user_name, std::string pattern, uint8_t privilege,
+              double timeout) {
+             RaiseIfError(AwaitResult(self.get().RevokeGrantsAsync(
+                 {std::move(user_name), std::move(pattern), Privilege{privilege}},
+                 ConvertSeconds(timeout))));
+           })
+      .def("revoke_certificate",
+           [](Self self, const std::string& serial_number, double timeout) {
+             RaiseIfError(AwaitResult(
+                 self.get().RevokeCertificateAsync(serial_number, ConvertSeconds(timeout))));
+           })
+      .def("get_access_policy",
+           [](Self self, double timeout) {
+             const AccessPolicy policy = GetValueOrRaise(
+                 AwaitResult(self.get().GetAccessPolicyAsync(ConvertSeconds(timeout))));
+             nb::list grants;
+             for (const Grant& grant : policy.grants) {
+               grants.append(nb::make_tuple(grant.user_name, grant.table_pattern,
+                                            static_cast<int>(grant.privilege)));
+             }
+             return nb::make_tuple(grants, policy.revoked_serial_numbers);
            })
       .def("check_cluster",
            [](Self self, bool verify_checksums, double master_timeout) {

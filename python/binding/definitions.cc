@@ -69,18 +69,6 @@ nb::object ExportDuration(std::optional<Duration> duration) {
   return nb::module_::import_("datetime").attr("timedelta")(0, 0, *duration / 1us);
 }
 
-nb::list ExportBound(const TableDescription& description, const std::string& encoded_bound) {
-  const schema::Schema& schema = *description.schema;
-  const auto column_indexes = description.partition_schema.GetRangeColumnIndexes(schema);
-  const auto values =
-      GetValueOrRaise(description.partition_schema.DecodeRangeBound(schema, encoded_bound));
-  nb::list bound;
-  for (size_t index = 0; index < values.size(); ++index) {
-    bound.append(ExportValue(schema.column(column_indexes[index]).type.kind, values[index]));
-  }
-  return bound;
-}
-
 nb::list ExportColumnNames(const schema::Schema& schema, const std::vector<uint32_t>& indexes) {
   nb::list names;
   for (const uint32_t index : indexes) names.append(schema.column(index).name);
@@ -95,6 +83,7 @@ TableDefinition ImportDefinition(const nb::dict& definition) {
   result.columns = ImportColumnsWithDefaults(definition);
   ImportField(definition, "primary_key", result.primary_key);
   ImportField(definition, "version_column", result.version_column);
+  ImportField(definition, "atomic_key_columns", result.atomic_key_columns);
   ImportField(definition, "hash_columns", result.hash_columns);
   ImportField(definition, "hash_buckets", result.hash_bucket_count);
   ImportField(definition, "range_columns", result.range_columns);
@@ -106,6 +95,7 @@ TableDefinition ImportDefinition(const nb::dict& definition) {
   result.history_retention = ImportDuration(definition["history_retention"]).value_or(0s);
   result.ranges = ImportRanges(definition["ranges"]);
   result.rolling_ranges = ImportRollingRanges(definition["rolling_ranges"]);
+  ImportField(definition, "auto_split", result.auto_split);
   return result;
 }
 
@@ -122,6 +112,7 @@ TableAlteration ImportAlteration(const nb::dict& alteration) {
   result.rolling_ranges = ImportRollingRanges(alteration["rolling_ranges"]);
   ImportField(alteration, "stop_rolling", result.stops_rolling);
   ImportField(alteration, "expected_name", result.expected_name);
+  ImportField(alteration, "auto_split", result.auto_split);
   return result;
 }
 
@@ -143,6 +134,18 @@ ScanOptions ImportScanOptions(const nb::dict& options) {
   result.replicas = static_cast<ScanReplicas>(nb::cast<uint8_t>(options["replicas"]));
   result.timeout = ConvertSeconds(nb::cast<double>(options["timeout"]));
   return result;
+}
+
+nb::list ExportBound(const TableDescription& description, const std::string& encoded_bound) {
+  const schema::Schema& schema = *description.schema;
+  const auto column_indexes = description.partition_schema.GetRangeColumnIndexes(schema);
+  const auto values =
+      GetValueOrRaise(description.partition_schema.DecodeRangeBound(schema, encoded_bound));
+  nb::list bound;
+  for (size_t index = 0; index < values.size(); ++index) {
+    bound.append(ExportValue(schema.column(column_indexes[index]).type.kind, values[index]));
+  }
+  return bound;
 }
 
 nb::dict ExportDescription(const TableDescription& description) {
@@ -171,6 +174,7 @@ nb::dict ExportDescription(const TableDescription& description) {
   result["column_ids"] = column_ids;
   result["defaults"] = defaults;
   result["primary_key"] = ExportColumnNames(schema, schema.key_column_indexes());
+  result["atomic_key_columns"] = schema.ListAtomicKeyColumnNames();
   result["version_column"] = nb::none();
   if (const auto index = schema.version_column_index())
     result["version_column"] = schema.column(*index).name;
@@ -184,6 +188,7 @@ nb::dict ExportDescription(const TableDescription& description) {
   result["ranges"] = ranges;
   result["replication_factor"] = description.replication_factor;
   result["history_retention"] = ExportDuration(description.history_retention);
+  result["auto_split"] = description.auto_split;
   result["range_hash_buckets"] = range_hash_buckets;
   result["reassigned_names"] = description.reassigned_names;
   result["rolling_ranges"] = nb::none();

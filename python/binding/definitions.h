@@ -4,6 +4,8 @@
 
 #include <nanobind/nanobind.h>
 
+#include <string>
+
 #include "nyala/types.h"
 
 namespace nyala::python {
@@ -14,5 +16,6 @@ TableDefinition ImportDefinition(const nb::dict& definition);
 TableAlteration ImportAlteration(const nb::dict& alteration);
 ScanOptions ImportScanOptions(const nb::dict& options);
 nb::dict ExportDescription(const TableDescription& description);
+nb::list ExportBound(const TableDescription& description, const std::string& encoded_bound);
 
 }  // namespace nyala::python

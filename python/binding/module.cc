@@ -8,6 +8,7 @@ NB_MODULE(_native, module) {
   // A daemon thread can still hold objects when the interpreter exits.
   nanobind::set_leak_warnings(false);
   python::DefineTableClasses(module);
+  python::DefineChangeClasses(module);
   python::DefineClientClass(module);
   module.def("list_schema_metadata", &python::ListSchemaMetadata);
   module.def("sum_row_hashes", &python::SumBatchRowHashes);

@@ -6,6 +6,7 @@
 namespace nyala::python {
 
 void DefineTableClasses(nanobind::module_& module);
+void DefineChangeClasses(nanobind::module_& module);
 void DefineClientClass(nanobind::module_& module);
 
 }  // namespace nyala::python

@@ -56,7 +56,24 @@ nb::tuple ExportWriteResult(const PendingWrite& write) {
   }
   return nb::make_tuple(static_cast<int>(result.outcome), result.timestamp, row_errors,
                         result.status.ok() ? nb::none() : CreateException(result.status),
-                        result.can_retry);
+                        result.can_retry, result.ignored_rows);
+}
+
+// `operation` is (operation code, rows, expected rows or None).
+RowOperation ImportOperation(nb::handle operation) {
+  RowOperation result{static_cast<Operation>(nb::cast<uint8_t>(operation[0])),
+                      nb::cast<const Handle<RowBatch>&>(operation[1]).get()};
+  if (!operation[2].is_none())
+    result.expected = nb::cast<const Handle<RowBatch>&>(operation[2]).get();
+  return result;
+}
+
+// Unless the write is atomic, there is exactly one.
+std::vector<RowOperation> ImportOperations(const nb::list& operations, bool is_atomic) {
+  if (!is_atomic && operations.size() != 1) throw nb::value_error("a write has one operation");
+  std::vector<RowOperation> result;
+  for (const nb::handle operation : operations) result.push_back(ImportOperation(operation));
+  return result;
 }
 
 // Creates the dicts of each part while the later parts are read. Returns nullopt if the parts have
@@ -95,7 +112,47 @@ nb::tuple GetRows(const Handle<Table>& table, const DictReader& key_reader, cons
   return nb::make_tuple(Description{result.table}, ExportRows(result));
 }
 
+nb::list ExportKeyPrefix(const schema::Schema& schema, const std::vector<Value>& values) {
+  nb::list prefix;
+  for (size_t index = 0; index < values.size(); ++index) {
+    const Column& column = schema.column(schema.key_column_indexes()[index]);
+    prefix.append(ExportValue(column.type.kind, values[index]));
+  }
+  return prefix;
+}
+
+nb::bytes ExportBytes(std::string_view bytes) { return nb::bytes(bytes.data(), bytes.size()); }
+
+// Returns the encoded lower bound of the partition's range, and its hash bucket.
+nb::tuple ExportPartition(const schema::KeyRange& partition) {
+  return nb::make_tuple(ExportBytes(schema::TabletBounds{partition}.GetRange().lower),
+                        schema::PartitionSchema::GetBucket(partition.lower));
+}
+
+client::ScanToken DecodeToken(const nb::bytes& token) {
+  return GetValueOrRaise(client::ScanToken::Decode({token.c_str(), token.size()}));
+}
+
+// Returns a token for the scan of `token` and the rows of `bounds_token`.
+nb::bytes ReplaceTokenBounds(const nb::bytes& token, const nb::bytes& bounds_token) {
+  client::ScanToken result = DecodeToken(token);
+  result.bounds = DecodeToken(bounds_token).bounds;
+  return ExportBytes(result.Encode());
+}
+
+void SplitTablets(const Handle<Table>& table, const nb::list& keys, double timeout) {
+  std::vector<PrimaryKey> primary_keys;
+  for (const nb::handle key : keys) primary_keys.push_back(ImportValues(key));
+  RaiseIfError(
+      AwaitResult(table.get().SplitTabletsAsync(std::move(primary_keys), ConvertSeconds(timeout))));
+}
+
+void PurgeTable(const Handle<Table>& table, bool forget_deleted_keys, double timeout) {
+  RaiseIfError(AwaitResult(table.get().PurgeAsync({forget_deleted_keys, ConvertSeconds(timeout)})));
+}
+
 nb::list ListTablets(const Handle<Table>& table, double timeout) {
+  const schema::SchemaRef schema = table.get().GetDescription()->schema;
   nb::list tablets;
   for (const TabletLocation& location :
        GetValueOrRaise(AwaitResult(table.get().ListTabletsAsync(ConvertSeconds(timeout))))) {
@@ -103,6 +160,10 @@ nb::list ListTablets(const Handle<Table>& table, double timeout) {
     tablet["tablet_id"] = location.tablet_id;
     tablet["leader"] = location.leader_address;
     tablet["voters"] = location.voter_addresses;
+    tablet["key_start"] = ExportKeyPrefix(*schema, location.key_start);
+    tablet["key_end"] = ExportKeyPrefix(*schema, location.key_end);
+    tablet["root_tablet_id"] = location.root_tablet_id;
+    tablet["partition"] = ExportPartition(location.partition);
     tablets.append(tablet);
   }
   return tablets;
@@ -147,19 +208,22 @@ void DefineWriteClasses(nb::module_& module) {
       .def("get_result", &ExportWriteResult);
 
   nb::class_<Handle<Writer>>(module, "Writer")
-      .def("write", [](const Handle<Writer>& self, uint8_t operation, const Handle<RowBatch>& rows,
+      .def("write", [](const Handle<Writer>& self, const nb::list& operations, bool is_atomic,
                        double timeout) {
         Writer& writer = self.get();
         Writer::PreparedWrite write;
         std::optional<Future<WriteResult>> future;
-        WaitInterruptibly(
-            [&, batch = rows.get(), duration = ConvertSeconds(timeout)](Duration interval) {
-              // The rows are encoded only when they can be sent, by the schema of that moment.
-              if (!write && !writer.WaitForCapacity(interval)) return false;
-              if (!write) write = writer.PrepareWrite(static_cast<Operation>(operation), batch);
-              future = writer.TryWriteAsync(write, duration, interval);
-              return future.has_value();
-            });
+        WaitInterruptibly([&, batches = ImportOperations(operations, is_atomic),
+                           duration = ConvertSeconds(timeout)](Duration interval) {
+          // The rows are encoded only when they can be sent, by the schema of that moment.
+          if (!write && !writer.WaitForCapacity(interval)) return false;
+          if (!write) {
+            write = is_atomic ? writer.PrepareAtomicWrite(batches)
+                              : writer.PrepareWrite(batches.front());
+          }
+          future = writer.TryWriteAsync(write, duration, interval);
+          return future.has_value();
+        });
         return PendingWrite{Handle(std::move(future).value()), std::nullopt};
       });
 }
@@ -184,11 +248,13 @@ void DefineTableClass(nb::module_& module) {
              GetValueOrRaise(AwaitResult(self.get().RefreshAsync(ConvertSeconds(timeout))));
            })
       .def("write",
-           [](Self self, uint8_t operation, const Handle<RowBatch>& rows, double timeout) {
-             return StartWrite(
-                 [&, &table = self.get(), batch = rows.get(), duration = ConvertSeconds(timeout)] {
-                   return table.WriteAsync(static_cast<Operation>(operation), batch, duration);
-                 });
+           [](Self self, const nb::list& operations, bool is_atomic, double timeout) {
+             return StartWrite([&, &table = self.get(),
+                                batches = ImportOperations(operations, is_atomic),
+                                duration = ConvertSeconds(timeout)] {
+               return is_atomic ? table.WriteAtomicallyAsync(batches, duration)
+                                : table.WriteAsync(batches.front(), duration);
+             });
            })
       .def("retry_write",
            [](Self self, const PendingWrite& write, double timeout) {
@@ -212,8 +278,7 @@ void DefineTableClass(nb::module_& module) {
                  AwaitResult(self.get().CreateScanTokensAsync(ImportScanOptions(options))));
              nb::dict tokens;
              for (size_t index = 0; index < result.tokens.size(); ++index) {
-               const std::string& token = result.tokens[index];
-               tokens[nb::int_(result.tablet_ids[index])] = nb::bytes(token.data(), token.size());
+               tokens[nb::int_(result.tablet_ids[index])] = ExportBytes(result.tokens[index]);
              }
              return tokens;
            })
@@ -222,6 +287,8 @@ void DefineTableClass(nb::module_& module) {
              RaiseIfError(AwaitResult(
                  self.get().AlterAsync(ImportAlteration(alteration), ConvertSeconds(timeout))));
            })
+      .def("split_tablets", &SplitTablets)
+      .def("purge", &PurgeTable)
       .def("list_tablets", &ListTablets);
 }
 
@@ -232,6 +299,10 @@ void DefineTableClasses(nb::module_& module) {
   DefineWriteClasses(module);
   DefineScannerClass(module);
   DefineTableClass(module);
+  module.def("replace_token_bounds", &ReplaceTokenBounds);
+  module.def("get_token_partition", [](const nb::bytes& token) {
+    return ExportPartition(DecodeToken(token).bounds.partition);
+  });
 }
 
 }  // namespace nyala::python

@@ -1,5 +1,7 @@
 """The Python client of Nyala, a replicated table store. Start with `connect()`."""
 
+from nyala.access import AccessPolicy, Grant
+from nyala.change_stream import ChangeBatch, ChangeStream, DroppedRange
 from nyala.client import Client, connect
 from nyala.description import RollingRanges, TableDescription
 from nyala.errors import (
@@ -22,10 +24,15 @@ from nyala.write_result import WriteResult
 from nyala.writing import Operation, WriteFuture, Writer
 
 __all__ = [
+    "AccessPolicy",
     "AlreadyExists",
     "Bucket",
+    "ChangeBatch",
+    "ChangeStream",
     "Client",
+    "DroppedRange",
     "Error",
+    "Grant",
     "InvalidArgument",
     "NotFound",
     "Operation",

@@ -17,7 +17,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from nyala.durable_files import replace_durably
 from nyala.errors import AlreadyExists, InvalidArgument
 
-ROLES = ("node", "admin", "writer", "reader")
+ROLES = ("node", "admin", "writer", "reader", "user")
 AUTHORITY_CERTIFICATE_NAME = "ca.crt"
 AUTHORITY_KEY_NAME = "ca.key"
 CERTIFICATE_NAME = "tls.crt"
@@ -65,6 +65,8 @@ def issue_certificate(
 
     `hosts` are the names under which HTTP clients reach a node. Other roles ignore them.
     """
+    if role == "user" and not name:
+        raise InvalidArgument("the role user needs a name, to which grants refer; pass --name")
     name = name or role
     if role not in ROLES:
         raise InvalidArgument(f"role {role!r} is not one of {', '.join(ROLES)}")
@@ -137,6 +139,7 @@ def describe_certificate(directory: Path) -> dict[str, Any]:
     return {
         "role": "authority" if is_authority else get_attribute(NameOID.ORGANIZATIONAL_UNIT_NAME),
         "name": get_attribute(NameOID.COMMON_NAME),
+        "serial_number": f"{abs(certificate.serial_number):x}",
         "issuer": certificate.issuer.rfc4514_string(),
         "expires_at": certificate.not_valid_after_utc.isoformat(),
         "remaining_days": (certificate.not_valid_after_utc - datetime.now(UTC)).days,

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any, Self
 import pyarrow as pa
 
 from nyala import _native
+from nyala.access import PRIVILEGES, AccessPolicy, Grant
 from nyala.description import (
     Range,
     RollingRanges,
@@ -29,19 +30,32 @@ if TYPE_CHECKING:
 
 
 def connect(
-    masters: str | Sequence[str] | None = None, certs_dir: str | os.PathLike[str] | None = None
+    masters: str | Sequence[str] | None = None,
+    certs_dir: str | os.PathLike[str] | None = None,
+    *,
+    as_user: str | None = None,
 ) -> "Client":
     """Returns a client of the masters at "HOST:PORT,...". The default is $NYALA_MASTERS.
 
     `certs_dir` is a directory from `nyala cert issue`, for mutual TLS. The default is
     $NYALA_CERTS_DIR, and "" means no TLS. Connections are opened by the first call that needs them.
+    With `as_user`, a client with the role `admin` or `node` has only that user's grants.
     """
     masters = masters or os.environ.get("NYALA_MASTERS")
     if not masters:
         raise InvalidArgument("pass the masters' addresses, or set NYALA_MASTERS")
     if certs_dir is None:
         certs_dir = os.environ.get("NYALA_CERTS_DIR", "")
-    return Client(_native.Client.connect(",".join(list_names(masters)), os.fspath(certs_dir)))
+    if as_user == "":
+        raise InvalidArgument("as_user must not be empty")
+    addresses = ",".join(list_names(masters))
+    return Client(_native.Client.connect(addresses, os.fspath(certs_dir), as_user or ""))
+
+
+def _encode_privilege(privilege: str) -> int:
+    if privilege not in PRIVILEGES:
+        raise InvalidArgument(f"privilege {privilege!r} is not one of {', '.join(PRIVILEGES)}")
+    return PRIVILEGES.index(privilege) + 1
 
 
 class Client:
@@ -79,10 +93,12 @@ class Client:
         range_bounds: Range | None = None,
         ranges: Iterable[Range] = (),
         rolling_ranges: RollingRanges | None = None,
+        auto_split: bool = True,
         defaults: Mapping[str, Any] | None = None,
         replication_factor: int = 3,
         history_retention: timedelta = timedelta(hours=24),
         version_column: str | None = None,
+        atomic_key_columns: Sequence[str] | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> Table:
         """Creates a table with one tablet per hash bucket and range.
@@ -90,8 +106,13 @@ class Client:
         Hash and range columns are primary key columns; with `hash_buckets` alone, the whole key is
         hashed. `range_splits` divides `range_bounds`, with a tuple per split for several columns.
         `ranges` lists the ranges instead. `rolling_ranges` divides an unbounded last range.
+        With `auto_split`, the masters split large and busy tablets.
         `defaults` maps column names to the values of new rows that leave them out. A write with a
         lower value in `version_column` than the stored row's is ignored.
+
+        `atomic_key_columns` are the first columns of the primary key. Rows that are equal in them
+        always share a tablet, for `Table.write_atomically()`. Only they can be hash or range
+        columns, and `hash_buckets` alone hashes all of them.
         """
         definition = encode_columns(schema, defaults)
         codecs = create_codecs(definition["schema"])
@@ -101,11 +122,12 @@ class Client:
                 raise InvalidArgument(f"the range column {column!r} is not in table {name!r}")
         range_codecs = [codecs[column] for column in range_column_names]
         if not hash_columns and hash_buckets is not None and hash_buckets > 1:
-            hash_columns = primary_key
+            hash_columns = atomic_key_columns or primary_key
         definition |= {
             "name": name,
             "primary_key": list_names(primary_key),
             "version_column": version_column or "",
+            "atomic_key_columns": list_names(atomic_key_columns),
             "hash_columns": list_names(hash_columns),
             "hash_buckets": hash_buckets or 0,
             "range_columns": range_column_names,
@@ -118,6 +140,7 @@ class Client:
             "history_retention": history_retention,
             "ranges": [encode_range(bounds, range_codecs) for bounds in ranges],
             "rolling_ranges": encode_rolling_ranges(rolling_ranges),
+            "auto_split": bool(auto_split),
         }
         return Table(self._native.create_table(definition, timeout))
 
@@ -131,7 +154,7 @@ class Client:
 
     def list_tables(self, timeout: float = DEFAULT_TIMEOUT) -> list[str]:
         """Returns the names of all tables, sorted."""
-        return [fields["name"] for fields in self._native.list_tables(timeout)]
+        return self._native.list_table_names(timeout)
 
     def describe_tables(self, timeout: float = DEFAULT_TIMEOUT) -> list[TableDescription]:
         """Returns the definitions of all tables, sorted by name."""
@@ -217,6 +240,40 @@ class Client:
         Returns the cluster's feature level.
         """
         return self._native.finalize_upgrade(timeout)
+
+    def grant(
+        self, user: str, table: str, privilege: str, timeout: float = DEFAULT_TIMEOUT
+    ) -> None:
+        """Lets `user` "read", "write" or "manage" the tables that match a pattern, like "a.*"."""
+        self._native.add_grant(user, table, _encode_privilege(privilege), timeout)
+
+    def revoke(
+        self,
+        user: str,
+        table: str | None = None,
+        privilege: str | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> None:
+        """Removes the grants of `user` with exactly this pattern and privilege. None matches all.
+
+        Raises NotFound if no grant matches.
+        """
+        if table == "":
+            raise InvalidArgument("table must not be empty")
+        privilege_number = 0 if privilege is None else _encode_privilege(privilege)
+        self._native.revoke_grants(user, table or "", privilege_number, timeout)
+
+    def revoke_certificate(self, serial_number: str, timeout: float = DEFAULT_TIMEOUT) -> None:
+        """Refuses the certificate with this hexadecimal number for good, unless it is a node's."""
+        self._native.revoke_certificate(serial_number, timeout)
+
+    def get_access_policy(self, timeout: float = DEFAULT_TIMEOUT) -> AccessPolicy:
+        """Returns the grants and the revoked certificates. A user gets only that user's grants."""
+        grants, serial_numbers = self._native.get_access_policy(timeout)
+        return AccessPolicy(
+            [Grant(user, table, PRIVILEGES[number - 1]) for user, table, number in grants],
+            serial_numbers,
+        )
 
     def check_cluster(self, checksum: bool = False, timeout: float = 5.0) -> dict[str, Any]:
         """Asks every server, and returns the document of `nyala cluster check --json`.

@@ -51,6 +51,8 @@ class TableDescription:
     column_ids: list[int] = dataclasses.field(default_factory=list, compare=False)
     range_hash_buckets: list[int] = dataclasses.field(default_factory=list)  # Of each of `ranges`.
     rolling_ranges: RollingRanges | None = None
+    atomic_key_columns: list[str] = dataclasses.field(default_factory=list)
+    auto_split: bool = False
     # Former names whose handles can no longer write.
     reassigned_names: list[str] = dataclasses.field(default_factory=list, compare=False, repr=False)
 
@@ -59,13 +61,6 @@ class TableDescription:
         schema = import_schema(fields["schema"])
         codecs = create_codecs(schema)
         range_codecs = [codecs[name] for name in fields["range_columns"]]
-
-        def decode_bound(bound: list[Physical]) -> Any:
-            values = [codec.decode(each) for codec, each in zip(range_codecs, bound, strict=False)]
-            if not values:
-                return None
-            return values[0] if len(range_codecs) == 1 else tuple(values)
-
         decoded_fields = {
             "schema": schema,
             "defaults": {
@@ -73,13 +68,17 @@ class TableDescription:
                 for (name, codec), value in zip(codecs.items(), fields["defaults"], strict=True)
                 if value is not None
             },
-            "ranges": [tuple(map(decode_bound, bounds)) for bounds in fields["ranges"]],
+            "ranges": [
+                tuple(decode_bound(bound, range_codecs) for bound in bounds)
+                for bounds in fields["ranges"]
+            ],
             "rolling_ranges": fields["rolling_ranges"] and RollingRanges(*fields["rolling_ranges"]),
         }
         return cls(**fields | decoded_fields)
 
     @property
     def tablet_count(self) -> int:
+        """Without splits, which `Table.list_tablets` shows."""
         return sum(self.range_hash_buckets)
 
     @cached_property
@@ -112,10 +111,10 @@ class TableDescription:
             if name not in self.codecs and column_id in names_by_id
         }
 
-    def check_keys(self, keys: list[dict[str, Any]]) -> None:
+    def check_keys(self, keys: Iterable[Mapping[str, Any]]) -> None:
         names = set(self.primary_key)
         for key in keys:
-            if key.keys() != names:
+            if not hasattr(key, "keys") or key.keys() != names:
                 raise InvalidArgument(
                     f"a key of table {self.name!r} is a dict of exactly the columns "
                     f"{', '.join(self.primary_key)}, not {key!r}"
@@ -159,6 +158,13 @@ def encode_bound(bound: Any, codecs: Sequence[ColumnCodec]) -> list[Physical]:
             f"the range bound {bound!r} has more values than the {len(codecs)} range columns"
         )
     return [codec.encode(value) for codec, value in zip(codecs, values, strict=False)]
+
+
+def decode_bound(bound: list[Physical], codecs: Sequence[ColumnCodec]) -> Any:
+    values = [codec.decode(each) for codec, each in zip(codecs, bound, strict=False)]
+    if not values:
+        return None
+    return values[0] if len(codecs) == 1 else tuple(values)
 
 
 def encode_range(bounds: Range, codecs: Sequence[ColumnCodec]) -> dict[str, Any]:

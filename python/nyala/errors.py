@@ -1,6 +1,6 @@
 """Exceptions that the package raises."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from enum import Enum
 from typing import Any, NamedTuple
 
@@ -42,7 +42,10 @@ class RowErrorCode(Enum):
     KEY_NOT_FOUND = 1
     INVALID_VALUE = 2
     NO_RANGE = 3
-    NOT_WRITTEN = 4  # The row may be valid: the write failed after other rows were applied.
+    # The row may be valid: the write failed after other rows were applied, or another row of its
+    # atomic write was rejected.
+    NOT_WRITTEN = 4
+    CONDITION_FAILED = 5
 
 
 class RowError(NamedTuple):
@@ -54,16 +57,27 @@ class RowError(NamedTuple):
 
 
 class RowErrors(Error):
-    """The rows in `errors` were rejected. All others are applied, and visible at `timestamp`."""
+    """The rows in `errors` were rejected. All others are applied, and visible at `timestamp`.
 
-    def __init__(self, table_name: str, timestamp: int, errors: list[RowError]) -> None:
+    `ignored_rows` is as in `WriteResult`. An atomic write has an error for each of its rows.
+    """
+
+    def __init__(
+        self,
+        table_name: str,
+        timestamp: int,
+        errors: list[RowError],
+        ignored_rows: Iterable[int] = (),
+    ) -> None:
         super().__init__(table_name, timestamp, errors)
+        self.ignored_rows = list(ignored_rows)
         self.table_name = table_name
         self.timestamp = timestamp
         self.errors = errors
 
     def __str__(self) -> str:
-        details = "; ".join(f"row {error.index}: {error.message}" for error in self.errors[:3])
+        errors = sorted(self.errors, key=lambda error: error.code == RowErrorCode.NOT_WRITTEN)
+        details = "; ".join(f"row {error.index}: {error.message}" for error in errors[:3])
         suffix = f"; and {len(self.errors) - 3} more" if len(self.errors) > 3 else ""
         return f"table {self.table_name!r} rejected {details}{suffix}"
 

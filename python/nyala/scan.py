@@ -20,6 +20,18 @@ TOKEN_FORMAT_VERSION = 1
 SCAN_REPLICAS = ("leader", "follower", "any")  # In the order of the C++ enum ScanReplicas.
 
 
+def get_token_partition(token: bytes) -> tuple[bytes, int]:
+    """Returns the encoded lower bound of the token's range, and its hash bucket."""
+    return _native.get_token_partition(token.partition(b"\n")[2])
+
+
+def replace_token_bounds(token: bytes, bounds_token: bytes) -> bytes:
+    """Returns a token for the scan of `token` and the tablet of `bounds_token`."""
+    header, separator, native_token = token.partition(b"\n")
+    native_bounds_token = bounds_token.partition(separator)[2]
+    return header + separator + _native.replace_token_bounds(native_token, native_bounds_token)
+
+
 @dataclass(frozen=True)
 class LocalSteps:
     """What remains to be done with the batches that the servers return, in this order."""

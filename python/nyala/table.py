@@ -6,13 +6,14 @@ import operator
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from datetime import timedelta
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar, cast
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from nyala import _native
 from nyala.arrow_filters import FilterPlan, plan_filter
+from nyala.change_stream import ChangeStream
 from nyala.conditions import is_column_predicate, select_conditions_within_limits
 from nyala.data_frames import list_arrow_rows
 from nyala.description import (
@@ -31,14 +32,14 @@ from nyala.query_arguments import Aggregates, GroupBy, OrderBy, create_query
 from nyala.scan import SCAN_REPLICAS, LocalSteps, Scan, check_scan_arguments
 from nyala.write_result import WriteResult
 from nyala.writing import (
-    LoadedRows,
-    Operation,
+    LoadedExpected,
+    LoadedOperation,
+    NativeOperation,
     Rows,
     WriteFuture,
     WriteOperations,
     Writer,
     is_arrow_data,
-    load_rows,
     read_rows,
 )
 
@@ -47,8 +48,10 @@ if TYPE_CHECKING:
 
     from nyala.dataset import Dataset
 
+PURGE_TIMEOUT = 3600.0
 # A write with invalid values waits for a newer schema for at most this long.
 SCHEMA_REFRESH_TIMEOUT = 2.0
+MAX_CACHED_READER_COUNT = 64
 
 Result = TypeVar("Result")
 
@@ -67,10 +70,21 @@ class TableVersion:
         self.native = native
         self.description = description = TableDescription.from_native(native.to_dict())
         self._column_indexes = {name: index for index, name in enumerate(description.codecs)}
-        self.key_reader = self.create_reader(description.primary_key)
+        self.key_reader = self._create_reader(description.primary_key)
+        self._row_readers: dict[frozenset[str], _native.DictReader] = {}
         self.decoding_codecs = [each for each in description.codecs.values() if each.needs_decoding]
 
-    def create_reader(self, names: list[str]) -> _native.DictReader:
+    def get_row_reader(self, names: frozenset[str]) -> _native.DictReader:
+        """Raises InvalidArgument if one of `names` is not a column of this version."""
+        reader = self._row_readers.get(names)
+        if reader is None:
+            self.description.check_columns(names)
+            if len(self._row_readers) >= MAX_CACHED_READER_COUNT:
+                self._row_readers.clear()
+            reader = self._row_readers[names] = self._create_reader(sorted(names))
+        return reader
+
+    def _create_reader(self, names: list[str]) -> _native.DictReader:
         return self.native.create_reader(
             [self._column_indexes[name] for name in names],
             [self.description.codecs[name].encode for name in names],
@@ -109,16 +123,14 @@ class Table(WriteOperations[WriteResult]):
         self._native.refresh(timeout)
         return self.description
 
-    def write(
-        self, operation: Operation, rows: Rows, timeout: float = DEFAULT_TIMEOUT
+    def _write(
+        self, operations: list[LoadedOperation], is_atomic: bool, timeout: float
     ) -> WriteResult:
-        """Applies `operation` to each row, and returns when all are on the disks of a majority."""
-        loaded_rows = load_rows(rows)
         while True:
             version = self._native.get_description().version
-            native_rows, timeout = self._convert_rows(loaded_rows, timeout)
+            native_operations, timeout = self._convert_operations(operations, timeout)
             start_time = time.monotonic()
-            future = WriteFuture(self, self._native.write(operation, native_rows, timeout))
+            future = WriteFuture(self, self._native.write(native_operations, is_atomic, timeout))
             try:
                 return future.result()
             except InvalidArgument:
@@ -263,6 +275,33 @@ class Table(WriteOperations[WriteResult]):
             skips_dropped_ranges=skip_dropped_ranges,
         )
 
+    def stream_changes(
+        self,
+        start_timestamp: int | None = None,
+        *,
+        cursor: bytes | None = None,
+        consumer_index: int = 0,
+        consumer_count: int = 1,
+        resolved_interval: float | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> ChangeStream:
+        """Follows every version that a snapshot can see after `start_timestamp` (default: now).
+
+        A `cursor` from an earlier stream replaces the start and the consumer. The streams with
+        each `consumer_index` below `consumer_count` have disjoint keys, and together all. The
+        resolved timestamp advances every `resolved_interval` seconds. `timeout` applies to this
+        call and to each batch.
+        """
+        return ChangeStream(
+            self._native,
+            start_timestamp,
+            cursor,
+            consumer_index,
+            consumer_count,
+            resolved_interval,
+            timeout,
+        )
+
     def get_snapshot_timestamp(self, timeout: float = DEFAULT_TIMEOUT) -> int:
         """Returns a timestamp at which a scan includes every write acknowledged so far."""
         return self.scan(columns=[], limit=0, timeout=timeout).timestamp
@@ -295,6 +334,7 @@ class Table(WriteOperations[WriteResult]):
         history_retention: timedelta | None = None,
         rolling_ranges: RollingRanges | None = None,
         stop_rolling: bool = False,
+        auto_split: bool | None = None,
         timeout: float = DEFAULT_TIMEOUT,
         _expected_name: str = "",
     ) -> None:
@@ -318,13 +358,54 @@ class Table(WriteOperations[WriteResult]):
             "history_retention": history_retention,
             "rolling_ranges": encode_rolling_ranges(rolling_ranges),
             "stop_rolling": stop_rolling,
+            "auto_split": None if auto_split is None else bool(auto_split),
             "expected_name": _expected_name,
         }
         self._native.alter(alteration, timeout)
 
+    def split_tablet(self, key: Mapping[str, Any], timeout: float = DEFAULT_TIMEOUT) -> None:
+        """Splits the tablet that has the primary key `key`, so that `key` starts a tablet.
+
+        No row need have that key. Idempotent, and a split that has begun continues after a timeout.
+        If the table has `atomic_key_columns`, only those count, and `key` needs no others.
+        """
+        remaining = RemainingTimeout(timeout)
+
+        def encode_key(version: TableVersion) -> list[Any]:
+            description = version.description
+            names = description.atomic_key_columns
+            if not (names and isinstance(key, Mapping) and key.keys() == set(names)):
+                description.check_keys([key])
+                names = description.primary_key
+            return [description.codecs[name].encode(key[name]) for name in names]
+
+        values = self._call_with_version(encode_key, remaining)
+        self._native.split_tablets([values], remaining.seconds)
+
+    def purge(self, *, forget_deleted_keys: bool = False, timeout: float = PURGE_TIMEOUT) -> None:
+        """Erases from all tablet servers' files what was deleted or overwritten before this call.
+
+        Earlier snapshots and change streams expire. The error names each server that does not
+        answer or keeps quarantined data. A table with a version column keeps the keys and versions
+        of its deleted rows, unless `forget_deleted_keys` is true.
+        """
+        self._native.purge(bool(forget_deleted_keys), RemainingTimeout(timeout).seconds)
+
     def list_tablets(self, timeout: float = DEFAULT_TIMEOUT) -> list[dict[str, Any]]:
-        """Returns each tablet's "tablet_id", "leader" and "voters", as the master knows them."""
-        return self._native.list_tablets(timeout)
+        """Returns each tablet's "tablet_id", "leader" and "voters", as the master knows them.
+
+        The tablets of one hash bucket of one range are adjacent, and share a "root_tablet_id". Each
+        has the primary keys from "key_start" to before "key_end": a dict, or None for unbounded.
+        """
+        tablets = self._native.list_tablets(timeout)
+        description = self.description
+        for tablet in tablets:
+            del tablet["partition"]
+            for bound in ("key_start", "key_end"):
+                cells = zip(description.primary_key, tablet[bound], strict=False)
+                key = {name: description.codecs[name].decode(value) for name, value in cells}
+                tablet[bound] = key or None
+        return tablets
 
     def _get_version(self, native: _native.Description | None = None) -> TableVersion:
         native = native or self._native.get_description()
@@ -362,28 +443,47 @@ class Table(WriteOperations[WriteResult]):
                     # The arguments may fit an alteration that has already returned.
                     raise Unavailable(f"{error} in the cached schema, and {cause}") from None
 
-    def _convert_rows(self, rows: LoadedRows, timeout: float) -> tuple[_native.Rows, float]:
+    def _convert_operations(
+        self, operations: list[LoadedOperation], timeout: float
+    ) -> tuple[list[NativeOperation], float]:
         """Also returns what remains of `timeout` after any wait for a newer schema."""
-        if not isinstance(rows, list):
-            return rows, timeout
         remaining = RemainingTimeout(timeout)
-        names = set[str]().union(*rows)
+        native_operations: list[NativeOperation] = [
+            (
+                operation,
+                self._convert_rows(rows, remaining),
+                None if expected is None else self._convert_rows(expected, remaining, True),
+            )
+            for operation, rows, expected in operations
+        ]
+        return native_operations, remaining.seconds
+
+    def _convert_rows(
+        self, rows: LoadedExpected, remaining: RemainingTimeout, are_expected: bool = False
+    ) -> _native.Rows:
+        if isinstance(rows, _native.Rows):
+            return rows
 
         def encode_rows(version: TableVersion) -> _native.Rows:
-            version.description.check_columns(names)
-            reader = version.create_reader(sorted(names.union(version.description.primary_key)))
-            native_rows, invalid_row_count = reader.read_rows(rows)
+            primary_key = version.description.primary_key
+            dict_rows = cast("list[dict[str, Any]]", rows)
+            if are_expected:
+                dict_rows = [{primary_key[0]: None} if row is None else row for row in rows]
+            names = frozenset(() if are_expected else primary_key).union(*dict_rows)
+            native_rows, invalid_row_count = version.get_row_reader(names).read_rows(dict_rows)
+            if invalid_row_count == 0:
+                return native_rows
             # Without a master, the cached schema decides on values, so that valid rows go on.
             has_newer_version = False
             with contextlib.suppress(Unavailable):
-                has_newer_version = invalid_row_count > 0 and self._fetch_newer_version(
+                has_newer_version = self._fetch_newer_version(
                     version, remaining, min(SCHEMA_REFRESH_TIMEOUT, remaining.seconds / 2)
                 )
             if has_newer_version:
                 return encode_rows(self._get_version())
             return native_rows
 
-        return self._call_with_version(encode_rows, remaining), remaining.seconds
+        return self._call_with_version(encode_rows, remaining)
 
     def _describe_partial_result(self, query: Query) -> pa.Schema:
         """Raises InvalidArgument if the servers would refuse `query`."""

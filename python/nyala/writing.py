@@ -1,18 +1,17 @@
-"""The five write operations, their results, and the pipelined writer."""
+"""The write operations, their results, and the pipelined writer."""
 
 import contextlib
 import math
 from abc import ABC, abstractmethod
 from collections import deque
-from collections.abc import Callable, Iterable, Mapping
-from enum import IntEnum
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from enum import Enum, IntEnum
 from functools import partial
-from typing import Any, Generic, Protocol, Self, TypeVar
+from typing import Any, Generic, NamedTuple, Protocol, Self, TypeVar
 
 import pyarrow as pa
 
 from nyala import _native
-from nyala._native import Rows as NativeRows
 from nyala._native import Table as NativeTable
 from nyala.callbacks import CallbackDispatcher, PendingCallback, run_callback
 from nyala.data_frames import (
@@ -44,7 +43,20 @@ class ArrowArrayExportable(Protocol):
 
 
 Rows = Iterable[Mapping[str, Any]] | ArrowStreamExportable | ArrowArrayExportable
+
+
+class Unconditional(Enum):
+    """The default of `expected`. It is not None, which `Table.get` returns for a missing row."""
+
+    UNCONDITIONAL = "unconditional"
+
+
+UNCONDITIONAL = Unconditional.UNCONDITIONAL
+# The values for all rows, or one row for each. None expects that the row does not exist.
+Expected = Mapping[str, Any] | None | Iterable[Mapping[str, Any] | None] | Rows | Unconditional
 LoadedRows = list[dict[str, Any]] | _native.Rows
+LoadedExpected = Sequence[dict[str, Any] | None] | _native.Rows
+NativeOperation = tuple[int, _native.Rows, _native.Rows | None]
 Result = TypeVar("Result")
 
 
@@ -56,6 +68,15 @@ class Operation(IntEnum):
     UPDATE = 3
     DELETE = 4
     INCREMENT = 5
+
+
+AtomicOperation = tuple[Operation | str, Rows] | tuple[Operation | str, Rows, Expected]
+
+
+class LoadedOperation(NamedTuple):
+    operation: Operation
+    rows: LoadedRows
+    expected: LoadedExpected | None
 
 
 class WriteOutcome(IntEnum):
@@ -75,7 +96,9 @@ class WritableTable(Protocol):
     @property
     def name(self) -> str: ...
 
-    def _convert_rows(self, rows: LoadedRows, timeout: float) -> tuple[NativeRows, float]: ...
+    def _convert_operations(
+        self, operations: list[LoadedOperation], timeout: float
+    ) -> tuple[list[NativeOperation], float]: ...
 
 
 class WriteOperations(ABC, Generic[Result]):
@@ -85,31 +108,68 @@ class WriteOperations(ABC, Generic[Result]):
     atomic; a batch is not. A write fails with `RowErrors` if some rows were rejected, with
     `OutcomeUnknown` if `timeout` seconds passed and rows may be applied, and otherwise with an
     `Error` that means that no row is applied.
+
+    With `expected`, a row is applied only if the stored row has those values, and is otherwise
+    rejected with CONDITION_FAILED. It is one dict for all rows, or has one row for each. A row that
+    does not exist is None in every column, and None instead of a dict expects that.
     """
 
     def insert(self, rows: Rows, timeout: float = DEFAULT_TIMEOUT) -> Result:
         """Adds rows. A row whose key exists is rejected."""
         return self.write(Operation.INSERT, rows, timeout)
 
-    def upsert(self, rows: Rows, timeout: float = DEFAULT_TIMEOUT) -> Result:
+    def upsert(
+        self, rows: Rows, timeout: float = DEFAULT_TIMEOUT, *, expected: Expected = UNCONDITIONAL
+    ) -> Result:
         """Adds or updates rows. Columns left out keep their values, or get their defaults."""
-        return self.write(Operation.UPSERT, rows, timeout)
+        return self.write(Operation.UPSERT, rows, timeout, expected=expected)
 
-    def update(self, rows: Rows, timeout: float = DEFAULT_TIMEOUT) -> Result:
+    def update(
+        self, rows: Rows, timeout: float = DEFAULT_TIMEOUT, *, expected: Expected = UNCONDITIONAL
+    ) -> Result:
         """Sets the given columns. A row whose key does not exist is rejected."""
-        return self.write(Operation.UPDATE, rows, timeout)
+        return self.write(Operation.UPDATE, rows, timeout, expected=expected)
 
-    def delete(self, rows: Rows, timeout: float = DEFAULT_TIMEOUT) -> Result:
+    def delete(
+        self, rows: Rows, timeout: float = DEFAULT_TIMEOUT, *, expected: Expected = UNCONDITIONAL
+    ) -> Result:
         """Deletes rows by key. A row whose key does not exist is rejected."""
-        return self.write(Operation.DELETE, rows, timeout)
+        return self.write(Operation.DELETE, rows, timeout, expected=expected)
 
-    def increment(self, rows: Rows, timeout: float = DEFAULT_TIMEOUT) -> Result:
+    def increment(
+        self, rows: Rows, timeout: float = DEFAULT_TIMEOUT, *, expected: Expected = UNCONDITIONAL
+    ) -> Result:
         """Adds the given values to integer columns of existing rows, exactly once."""
-        return self.write(Operation.INCREMENT, rows, timeout)
+        return self.write(Operation.INCREMENT, rows, timeout, expected=expected)
+
+    def write(
+        self,
+        operation: Operation,
+        rows: Rows,
+        timeout: float = DEFAULT_TIMEOUT,
+        *,
+        expected: Expected = UNCONDITIONAL,
+    ) -> Result:
+        """Applies `operation` to each row."""
+        return self._write([_load_operation(operation, rows, expected)], False, timeout)
+
+    def write_atomically(
+        self, operations: Iterable[AtomicOperation], timeout: float = DEFAULT_TIMEOUT
+    ) -> Result:
+        """Applies all `operations`, in order and at one timestamp, or none.
+
+        Each is like ("insert", rows), or with expected values ("update", rows, expected). All rows
+        must be equal in the table's `atomic_key_columns`. Row indexes count across the operations.
+        If one row is rejected, `RowErrors` has the code NOT_WRITTEN for the others.
+        """
+        if not isinstance(operations, Iterable):
+            raise InvalidArgument(f"operations must be a list, not {type(operations).__name__}")
+        loaded_operations = [_load_atomic_operation(*each) for each in enumerate(operations)]
+        return self._write(loaded_operations, True, timeout)
 
     @abstractmethod
-    def write(self, operation: Operation, rows: Rows, timeout: float = DEFAULT_TIMEOUT) -> Result:
-        """Applies `operation` to each row."""
+    def _write(self, operations: list[LoadedOperation], is_atomic: bool, timeout: float) -> Result:
+        """Unless `is_atomic`, there is one operation."""
 
 
 class WriteFuture:
@@ -149,17 +209,20 @@ class WriteFuture:
         """
         if error := self.exception(timeout):
             raise error
-        return WriteResult(self._pending_write.get_result()[1])
+        _, timestamp, *_, ignored_rows = self._pending_write.get_result()
+        return WriteResult(timestamp, ignored_rows)
 
     def exception(self, timeout: float | None = None) -> Error | None:
         """Waits, and returns the error that `result()` would raise, or None."""
         if not self._pending_write.wait(math.inf if timeout is None else timeout):
             raise TimeoutError(f"the write to table {self._table.name!r} is still in progress")
         self._was_reported = True
-        outcome, timestamp, row_errors, error, can_retry = self._pending_write.get_result()
+        outcome, timestamp, row_errors, error, can_retry, ignored_rows = (
+            self._pending_write.get_result()
+        )
         if outcome == WriteOutcome.ROW_ERRORS:
             errors = [RowError(index, text, RowErrorCode(code)) for index, text, code in row_errors]
-            return RowErrors(self._table.name, timestamp, errors)
+            return RowErrors(self._table.name, timestamp, errors, ignored_rows)
         if outcome == WriteOutcome.UNKNOWN:
             return OutcomeUnknown(str(error), self._retry_write, can_retry)
         return error
@@ -203,12 +266,11 @@ class Writer(WriteOperations[WriteFuture]):
         if exception is None or is_normal_exit or isinstance(exception, GeneratorExit):
             self._raise_unreported_error()
 
-    def write(
-        self, operation: Operation, rows: Rows, timeout: float = DEFAULT_TIMEOUT
+    def _write(
+        self, operations: list[LoadedOperation], is_atomic: bool, timeout: float
     ) -> WriteFuture:
-        """Starts to apply `operation` to each row."""
-        native_rows, timeout = self._table._convert_rows(load_rows(rows), timeout)
-        pending_write = self._native.write(operation, native_rows, timeout)
+        native_operations, timeout = self._table._convert_operations(operations, timeout)
+        pending_write = self._native.write(native_operations, is_atomic, timeout)
         future = WriteFuture(self._table, pending_write, self._dispatcher)
         self._pending_futures.append(future)
         self._last_future = future
@@ -261,6 +323,8 @@ def is_arrow_data(rows: object) -> bool:
 
 def read_rows(rows: Any) -> Any:
     """Returns a list of dicts, or an object with an Arrow interface."""
+    if type(rows) is list:
+        return _list_dict_rows(rows)
     if is_data_frame(rows):
         return convert_data_frame(rows)
     if is_object_series(rows):  # Its Arrow stream coerces the values of each key to one type.
@@ -284,6 +348,55 @@ def load_rows(rows: Rows) -> LoadedRows:
     """Consumes any iterator or stream, so that the result can be written more than once."""
     data = read_rows(rows)
     return data if isinstance(data, list) else _native.Rows.import_arrow(data)
+
+
+def _load_operation(operation: Operation, rows: Rows, expected: Expected) -> LoadedOperation:
+    loaded_rows = load_rows(rows)
+    if expected is UNCONDITIONAL:
+        return LoadedOperation(operation, loaded_rows, None)
+    if expected is None:
+        return LoadedOperation(operation, loaded_rows, [None])
+    if isinstance(expected, Mapping):
+        return LoadedOperation(operation, loaded_rows, [dict(expected)])
+    loaded_expected = _load_expected_rows(expected)
+    if len(loaded_expected) != len(loaded_rows):
+        raise InvalidArgument(
+            f"the write has {len(loaded_rows)} rows, but expected has {len(loaded_expected)}; "
+            "pass one dict for all rows, or one row for each"
+        )
+    return LoadedOperation(operation, loaded_rows, loaded_expected)
+
+
+def _load_expected_rows(expected: Any) -> LoadedExpected:
+    if is_data_frame(expected) or is_arrow_data(expected):
+        return load_rows(expected)
+    if isinstance(expected, str | bytes) or not isinstance(expected, Iterable):
+        raise InvalidArgument(
+            f"expected must be a dict, a list of dicts or Arrow data, not {type(expected).__name__}"
+        )
+    rows = list(expected)
+    if set(map(type, rows)) <= {dict, type(None)}:
+        return rows
+    for index, row in enumerate(rows):
+        if row is not None and not isinstance(row, Mapping):
+            raise InvalidArgument(
+                f"expected[{index}] must be a dict or None, not {type(row).__name__}"
+            )
+    return [None if row is None else dict(row) for row in rows]
+
+
+def _load_atomic_operation(index: int, item: Any) -> LoadedOperation:
+    if not isinstance(item, tuple | list) or len(item) not in (2, 3):
+        raise InvalidArgument(
+            f"operations[{index}] must be (operation, rows) or (operation, rows, expected)"
+        )
+    name = item[0].name if isinstance(item[0], Operation) else str(item[0]).upper()
+    if name not in Operation.__members__:
+        raise InvalidArgument(
+            f"operations[{index}] starts with {item[0]!r}, which is not one of "
+            + ", ".join(Operation.__members__).lower()
+        )
+    return _load_operation(Operation[name], item[1], item[2] if len(item) == 3 else UNCONDITIONAL)
 
 
 def _list_dict_rows(rows: Any) -> list[dict[str, Any]]:

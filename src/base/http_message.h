@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "absl/functional/any_invocable.h"
@@ -18,6 +19,7 @@ struct HttpRequest {
 
   std::string path;
   std::map<std::string, std::string> parameters;
+  std::optional<std::string> user_name;  // Set if the caller's certificate has the role `user`.
 };
 
 struct HttpResponse {

@@ -48,4 +48,14 @@ inline absl::Status CheckFeatureLevel(FeatureLevel level, const Release& release
                    "; run the release whose upgrade was finalized, or a later one"));
 }
 
+// Fails if a cluster at `level` lacks `features`, a plural noun. Level 0 is that of a new cluster.
+inline absl::Status CheckClusterLevel(FeatureLevel level, FeatureLevel needed_level,
+                                      const char* features) {
+  if (level >= needed_level) return absl::OkStatus();
+  if (level == 0) return absl::UnavailableError("the cluster has no feature level yet");
+  return absl::FailedPreconditionError(
+      absl::StrCat(features, " need feature level ", needed_level, ", but the cluster is at level ",
+                   level, "; upgrade every server, and run `nyala cluster finalize-upgrade`"));
+}
+
 }  // namespace nyala

@@ -9,6 +9,15 @@ namespace nyala {
 
 // One execution of a task. See docs/flink.md#superseded-attempts.
 struct TaskAttempt {
+  static constexpr uint64_t kReplicationJobId = UINT64_MAX;
+
+  // Marks the writes of a standby table's session. A tablet accepts them only while it has the
+  // read-only schema version `schema_version`, and logs their rows without an evaluation.
+  static TaskAttempt MakeReplicated(uint32_t schema_version) {
+    return {.job_id = kReplicationJobId, .attempt_number = schema_version};
+  }
+  bool IsReplicated() const { return job_id == kReplicationJobId; }
+
   // Whether a tablet that has applied a write of this attempt refuses the writes of `other`.
   // With equal start timestamps the first write wins, and the other scheduler's task restarts.
   bool Supersedes(const TaskAttempt& other) const {

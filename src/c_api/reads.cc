@@ -138,10 +138,8 @@ std::invoke_result_t<Plan, ScanOptions> PlanScan(const Table& table, const Nyala
 }
 
 absl::StatusOr<GetResult> GetRow(const Table& table, const NyalaList* key, Duration timeout) {
-  const schema::SchemaRef schema = table.GetDescription()->schema;
   std::vector<PrimaryKey> keys(1);
-  NYALA_ASSIGN_OR_RETURN(keys[0],
-                         ImportValues(key, SelectColumns(*schema, schema->key_column_indexes())));
+  NYALA_ASSIGN_OR_RETURN(keys[0], ImportPrimaryKey(key, *table.GetDescription()->schema));
   return table.GetMany(keys, timeout);
 }
 

@@ -53,6 +53,7 @@ absl::Status ImportPolicies(const NyalaTableSettings& settings, Target& target) 
   if (settings.history_retention_ms != 0) {
     target.history_retention = ImportDuration(settings.history_retention_ms);
   }
+  if (settings.auto_split != 0) target.auto_split = settings.auto_split > 0;
   if (const NyalaRollingRanges* input = settings.rolling_ranges) {
     RollingRanges& policy = target.rolling_ranges.emplace();
     if (input->interval_ms != 0) policy.interval = ImportDuration(input->interval_ms);
@@ -69,7 +70,8 @@ absl::StatusOr<Table> CreateTable(const Client& client, const NyalaTableDefiniti
                              .primary_key = ImportNames(input.primary_key),
                              .hash_columns = ImportNames(input.hash_columns),
                              .range_columns = ImportNames(input.range_columns),
-                             .version_column = ImportText(input.version_column)};
+                             .version_column = ImportText(input.version_column),
+                             .atomic_key_columns = ImportNames(input.atomic_key_columns)};
   NYALA_ASSIGN_OR_RETURN(definition.columns, ImportNewColumns(input.settings));
   std::vector<Column> range_columns;
   for (const std::string& name : definition.range_columns) {
@@ -132,10 +134,10 @@ void NyalaCloseClient(const NyalaClient* client) {
 void NyalaFreeClient(NyalaClient* client) { FreeHandle(client); }
 
 NyalaError* NyalaListTables(const NyalaClient* client, int64_t timeout_ms, NyalaList** names) {
-  const auto tables = client->client.ListTables(ImportTimeout(timeout_ms));
+  const auto tables = client->client.ListTableNames(ImportTimeout(timeout_ms));
   if (!tables.ok()) return ExportStatus(tables.status());
   auto list = std::make_unique<OwnedList>();
-  for (const TableDescriptionRef& table : *tables) list->AppendText(table->name);
+  for (const std::string& name : *tables) list->AppendText(name);
   *names = list.release();
   return nullptr;
 }
@@ -159,6 +161,12 @@ NyalaError* NyalaAlterTable(const NyalaTable* table, const NyalaTableAlteration*
   return ExportStatus(AlterTable(table->table, *alteration, ImportTimeout(timeout_ms)));
 }
 
+NyalaError* NyalaSplitTablet(const NyalaTable* table, const NyalaList* key, int64_t timeout_ms) {
+  absl::StatusOr<PrimaryKey> values = ImportPrimaryKey(key, *table->table.GetDescription()->schema);
+  if (!values.ok()) return ExportStatus(values.status());
+  return ExportStatus(table->table.SplitTablet(*std::move(values), ImportTimeout(timeout_ms)));
+}
+
 void NyalaFreeTable(NyalaTable* table) { FreeHandle(table); }
 
 void NyalaExportTableSchema(const NyalaTable* table, ArrowSchema* schema) {
@@ -178,6 +186,14 @@ NyalaList* NyalaGetColumnNames(const NyalaTable* table) {
   const schema::SchemaRef schema = table->table.GetDescription()->schema;
   auto list = std::make_unique<OwnedList>();
   for (const Column& column : schema->columns()) list->AppendText(column.name);
+  return list.release();
+}
+
+NyalaList* NyalaGetAtomicKeyColumns(const NyalaTable* table) {
+  auto list = std::make_unique<OwnedList>();
+  for (std::string& name : table->table.GetDescription()->schema->ListAtomicKeyColumnNames()) {
+    list->AppendText(std::move(name));
+  }
   return list.release();
 }
 

@@ -39,4 +39,9 @@ class OwnedList : public NyalaList {
   std::deque<std::string> strings_;
 };
 
+inline absl::StatusOr<PrimaryKey> ImportPrimaryKey(const NyalaList* key,
+                                                   const schema::Schema& schema) {
+  return ImportValues(key, SelectColumns(schema, schema.key_column_indexes()));
+}
+
 }  // namespace nyala::c_api

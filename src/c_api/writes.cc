@@ -1,5 +1,7 @@
 // The functions of the C interface that write rows.
 #include <future>
+#include <optional>
+#include <vector>
 
 #include "absl/strings/str_cat.h"
 #include "c_api/values.h"
@@ -18,7 +20,8 @@ namespace nyala::c_api {
 namespace {
 
 static_assert(kNyalaIncrement == static_cast<int>(Operation::kIncrement) &&
-              kNyalaNotWritten == static_cast<int>(RowError::Code::kNotWritten));
+              kNyalaNotWritten == static_cast<int>(RowError::Code::kNotWritten) &&
+              kNyalaConditionFailed == static_cast<int>(RowError::Code::kConditionFailed));
 
 NyalaWrite* ExportWrite(const Table& table, Future<WriteResult> future) {
   std::promise<WriteResult> promise;
@@ -29,16 +32,27 @@ NyalaWrite* ExportWrite(const Table& table, Future<WriteResult> future) {
   return write;
 }
 
-NyalaError* StartWrite(NyalaWriter& writer, int32_t operation, absl::StatusOr<RowBatch> rows,
-                       int64_t timeout_ms, NyalaWrite** write) {
-  if (operation < kNyalaInsert || operation > kNyalaIncrement) {
-    rows = absl::InvalidArgumentError(absl::StrCat(operation, " is not a NyalaOperation"));
+absl::StatusOr<RowBatch> ImportBatch(const NyalaRows* rows) {
+  if (rows == nullptr) return absl::InvalidArgumentError("the rows of an operation are NULL");
+  if (rows->schema != nullptr && rows->array != nullptr) {
+    return RowBatch::ImportArrowArray(rows->schema, rows->array);
   }
-  if (!rows.ok()) return ExportStatus(rows.status());
-  *write = ExportWrite(writer.table,
-                       writer.writer.WriteAsync(static_cast<Operation>(operation), *std::move(rows),
-                                                ImportTimeout(timeout_ms)));
-  return nullptr;
+  return ImportRows(ImportNames(rows->columns), rows->values);
+}
+
+// Takes all Arrow data of `input`, also if it fails.
+absl::StatusOr<RowOperation> ImportOperation(const NyalaRowOperation& input) {
+  absl::StatusOr<RowBatch> rows = ImportBatch(input.rows);
+  std::optional<RowBatch> expected;
+  if (input.expected != nullptr) {
+    NYALA_ASSIGN_OR_RETURN(expected, ImportBatch(input.expected));
+  }
+  if (input.operation < kNyalaInsert || input.operation > kNyalaIncrement) {
+    return absl::InvalidArgumentError(absl::StrCat(input.operation, " is not a NyalaOperation"));
+  }
+  NYALA_RETURN_IF_ERROR(rows.status());
+  return RowOperation{static_cast<Operation>(input.operation), *std::move(rows),
+                      std::move(expected)};
 }
 
 }  // namespace
@@ -63,14 +77,40 @@ void NyalaFreeWriter(NyalaWriter* writer) { FreeHandle(writer); }
 
 NyalaError* NyalaWriteArrow(NyalaWriter* writer, int32_t operation, ArrowSchema* schema,
                             ArrowArray* rows, int64_t timeout_ms, NyalaWrite** write) {
-  return StartWrite(*writer, operation, RowBatch::ImportArrowArray(schema, rows), timeout_ms,
-                    write);
+  const NyalaRows batch{.schema = schema, .array = rows};
+  const NyalaRowOperation row_operation{operation, &batch};
+  return NyalaWriteOperation(writer, &row_operation, timeout_ms, write);
 }
 
 NyalaError* NyalaWriteValues(NyalaWriter* writer, int32_t operation, NyalaNames columns,
                              const NyalaList* values, int64_t timeout_ms, NyalaWrite** write) {
-  return StartWrite(*writer, operation, ImportRows(ImportNames(columns), values), timeout_ms,
-                    write);
+  const NyalaRows batch{.columns = columns, .values = values};
+  const NyalaRowOperation row_operation{operation, &batch};
+  return NyalaWriteOperation(writer, &row_operation, timeout_ms, write);
+}
+
+NyalaError* NyalaWriteOperation(NyalaWriter* writer, const NyalaRowOperation* operation,
+                                int64_t timeout_ms, NyalaWrite** write) {
+  absl::StatusOr<RowOperation> imported = ImportOperation(*operation);
+  if (!imported.ok()) return ExportStatus(imported.status());
+  *write = ExportWrite(writer->table,
+                       writer->writer.WriteAsync(*std::move(imported), ImportTimeout(timeout_ms)));
+  return nullptr;
+}
+
+NyalaError* NyalaWriteAtomically(NyalaWriter* writer, const NyalaRowOperation* const* operations,
+                                 int64_t timeout_ms, NyalaWrite** write) {
+  std::vector<RowOperation> group;
+  absl::Status status;
+  for (const NyalaRowOperation* operation : ImportPointers(operations)) {
+    absl::StatusOr<RowOperation> imported = ImportOperation(*operation);
+    status.Update(imported.status());
+    if (imported.ok()) group.push_back(*std::move(imported));
+  }
+  if (!status.ok()) return ExportStatus(status);
+  *write = ExportWrite(writer->table, writer->writer.WriteAtomicallyAsync(
+                                          std::move(group), ImportTimeout(timeout_ms)));
+  return nullptr;
 }
 
 int32_t NyalaWaitForWrite(const NyalaWrite* write, int64_t wait_ms) {
@@ -93,6 +133,14 @@ NyalaList* NyalaListRowErrors(const NyalaWrite* write) {
     list->AppendInteger(static_cast<int64_t>(error.index));
     list->AppendInteger(static_cast<int64_t>(error.code));
     list->AppendText(error.message);
+  }
+  return list.release();
+}
+
+NyalaList* NyalaListIgnoredRows(const NyalaWrite* write) {
+  auto list = std::make_unique<OwnedList>();
+  for (const size_t index : write->result.get().ignored_rows) {
+    list->AppendInteger(static_cast<int64_t>(index));
   }
   return list.release();
 }

@@ -2,11 +2,13 @@
 
 #include <map>
 
+#include "client/admin/access_client.h"
 #include "client/admin/catalog_client.h"
 #include "client/admin/cluster_activity.h"
 #include "client/admin/cluster_checker.h"
 #include "client/admin/cluster_initializer.h"
 #include "client/admin/master_recovery.h"
+#include "client/changes/table_changes.h"
 #include "client/read/merged_scan.h"
 #include "client/read/row_reader.h"
 #include "client/read/scan_planner.h"
@@ -32,7 +34,7 @@ ScanTokens MakeScanTokens(ClusterId cluster_id, const ScanOptions& options, Scan
                   .ignores_column_names = options.ignores_column_names};
   ScanTokens result{.timestamp = plan.timestamp, .columns = std::move(plan.columns)};
   for (size_t index = 0; index < plan.tablets.size(); ++index) {
-    token.partition = plan.tablets.GetBounds(index).partition;
+    token.bounds = plan.tablets.GetBounds(index);
     result.tokens.push_back(token.Encode());
     result.tablet_ids.push_back(plan.tablets.GetTabletId(index).value());
   }
@@ -64,6 +66,7 @@ struct ClientCore::Components {
 
   CoreContext context;
   MasterClient masters{context};
+  AccessClient access{context, masters};
   ServerDirectory servers{context};
   CatalogClient catalog{context, masters, servers};
   TimestampDispatcher timestamps{context, servers};
@@ -72,7 +75,9 @@ struct ClientCore::Components {
   WriteDispatcher batches{context, servers};
   WriteTracker tracker{context};
   BulkSender bulk_sender{context, servers};
+  ChangeDispatcher changes{context, servers};
   const ScanServices scan_services{context, timestamps, pages, bulk_sender};
+  const ChangeServices change_services{scan_services, servers, changes};
   const WriteServices write_services{context, batches, timestamps, tracker};
   std::map<TableId, TableWriter> writers;
 };
@@ -80,6 +85,15 @@ struct ClientCore::Components {
 std::shared_ptr<WriteOperation> PrepareWrite(const TableHandle& table, Operation operation,
                                              RowBatch rows) {
   return std::make_shared<WriteOperation>(table, operation, std::move(rows));
+}
+
+std::shared_ptr<WriteOperation> PrepareWrite(const TableHandle& table, RowOperation operation) {
+  return std::make_shared<WriteOperation>(table, std::move(operation));
+}
+
+std::shared_ptr<WriteOperation> PrepareAtomicWrite(const TableHandle& table,
+                                                   std::vector<RowOperation> operations) {
+  return std::make_shared<WriteOperation>(table, std::move(operations));
 }
 
 ClientCore::ClientCore(const Runtime& runtime, CoreOptions options)
@@ -103,6 +117,17 @@ void ClientCore::OpenTable(const std::string& name, Duration timeout,
                          core.Defer(std::move(on_done)));
 }
 
+void ClientCore::OpenTable(TableId table_id, Duration timeout,
+                           ResultCallback<TableHandleRef> on_done) {
+  Components& core = *components_;
+  proto::GetTableRequest request;
+  request.set_table_id(table_id.value());
+  core.catalog.OpenTable(std::move(request), core.ComputeDeadline(timeout),
+                         core.Defer(std::move(on_done)));
+}
+
+MasterClient& ClientCore::GetMasterClient() { return components_->masters; }
+
 void ClientCore::AlterTable(const TableHandle& table, const TableAlteration& alteration,
                             Duration timeout, StatusCallback on_done) {
   Components& core = *components_;
@@ -115,9 +140,29 @@ void ClientCore::AlterTable(const TableHandle& table, const TableAlteration& alt
       });
 }
 
+void ClientCore::SplitTablets(const TableHandle& table, const std::vector<PrimaryKey>& keys,
+                              Duration timeout, StatusCallback on_done) {
+  Components& core = *components_;
+  core.catalog.SplitTablets(core.GetTable(table), keys, core.ComputeDeadline(timeout),
+                            core.Defer(std::move(on_done)));
+}
+
+void ClientCore::PurgeTable(const TableHandle& table, const PurgeOptions& options,
+                            StatusCallback on_done) {
+  Components& core = *components_;
+  core.catalog.PurgeTable(core.GetTable(table), options, core.ComputeDeadline(options.timeout),
+                          core.Defer(std::move(on_done)));
+}
+
 void ClientCore::DropTable(const std::string& name, Duration timeout, StatusCallback on_done) {
   Components& core = *components_;
   core.catalog.DropTable(name, core.ComputeDeadline(timeout), core.Defer(std::move(on_done)));
+}
+
+void ClientCore::ListTableNames(Duration timeout,
+                                ResultCallback<std::vector<std::string>> on_done) {
+  Components& core = *components_;
+  core.catalog.ListTableNames(core.ComputeDeadline(timeout), core.Defer(std::move(on_done)));
 }
 
 void ClientCore::ListTables(Duration timeout,
@@ -140,7 +185,7 @@ void ClientCore::RefreshTable(const TableHandle& table, Duration timeout,
 void ClientCore::ListTablets(const TableHandle& table, Duration timeout,
                              ResultCallback<std::vector<TabletLocation>> on_done) {
   Components& core = *components_;
-  core.catalog.ListLocations(table.id(), core.ComputeDeadline(timeout),
+  core.catalog.ListLocations(*table.GetDescription(), core.ComputeDeadline(timeout),
                              core.Defer(std::move(on_done)));
 }
 
@@ -222,6 +267,13 @@ void ClientCore::OpenScanToken(const std::string& token, Duration timeout,
   proto::GetTableRequest request;
   request.set_table_id(decoded->table_id.value());
   core.catalog.OpenTable(std::move(request), core.ComputeDeadline(timeout), std::move(open_scan));
+}
+
+void ClientCore::OpenChangeStream(const TableHandle& table, ChangeStreamOptions options,
+                                  ResultCallback<std::shared_ptr<ChangeSource>> on_done) {
+  Components& core = *components_;
+  OpenTableChanges(core.change_services, core.GetTable(table), std::move(options),
+                   core.Defer(std::move(on_done)));
 }
 
 void ClientCore::InitializeCluster(Duration timeout, ResultCallback<uint64_t> on_done) {
@@ -327,6 +379,28 @@ void ClientCore::FinalizeUpgrade(Duration timeout, ResultCallback<uint32_t> on_d
       [on_done = core.Defer(std::move(on_done))](const auto& response) mutable {
         response.ok() ? on_done(response->feature_level()) : on_done(response.status());
       });
+}
+
+void ClientCore::AddGrant(const Grant& grant, Duration timeout, StatusCallback on_done) {
+  Components& core = *components_;
+  core.access.AddGrant(grant, core.ComputeDeadline(timeout), core.Defer(std::move(on_done)));
+}
+
+void ClientCore::RevokeGrants(const Grant& filter, Duration timeout, StatusCallback on_done) {
+  Components& core = *components_;
+  core.access.RevokeGrants(filter, core.ComputeDeadline(timeout), core.Defer(std::move(on_done)));
+}
+
+void ClientCore::RevokeCertificate(const std::string& serial_number, Duration timeout,
+                                   StatusCallback on_done) {
+  Components& core = *components_;
+  core.access.RevokeCertificate(serial_number, core.ComputeDeadline(timeout),
+                                core.Defer(std::move(on_done)));
+}
+
+void ClientCore::GetAccessPolicy(Duration timeout, ResultCallback<AccessPolicy> on_done) {
+  Components& core = *components_;
+  core.access.GetAccessPolicy(core.ComputeDeadline(timeout), core.Defer(std::move(on_done)));
 }
 
 void ClientCore::CheckCluster(const ClusterCheckOptions& options,

@@ -9,19 +9,26 @@
 #include "absl/functional/any_invocable.h"
 #include "absl/status/statusor.h"
 #include "base/task_attempt.h"
+#include "client/changes/change_source.h"
 #include "client/core_context.h"
 #include "client/core_options.h"
 #include "client/scan_stream.h"
 #include "client/table_handle.h"
+#include "nyala/access.h"
 #include "nyala/row_batch.h"
 #include "nyala/types.h"
 #include "runtime/runtime.h"
 
 namespace nyala::client {
 
+class MasterClient;
+
 // Encodes `rows` for the table's cached schema. May be called on any thread.
 std::shared_ptr<WriteOperation> PrepareWrite(const TableHandle& table, Operation operation,
                                              RowBatch rows);
+std::shared_ptr<WriteOperation> PrepareWrite(const TableHandle& table, RowOperation operation);
+std::shared_ptr<WriteOperation> PrepareAtomicWrite(const TableHandle& table,
+                                                   std::vector<RowOperation> operations);
 
 // Used on the loop only. A callback runs exactly once, in a task of its own, and may start other
 // operations. The destructor drops the callbacks of operations in progress. A TableHandle argument
@@ -36,9 +43,14 @@ class ClientCore {
   void CreateTable(const TableDefinition& definition, Duration timeout,
                    ResultCallback<TableHandleRef> on_done);
   void OpenTable(const std::string& name, Duration timeout, ResultCallback<TableHandleRef> on_done);
+  void OpenTable(TableId table_id, Duration timeout, ResultCallback<TableHandleRef> on_done);
   void AlterTable(const TableHandle& table, const TableAlteration& alteration, Duration timeout,
                   StatusCallback on_done);
+  void SplitTablets(const TableHandle& table, const std::vector<PrimaryKey>& keys, Duration timeout,
+                    StatusCallback on_done);
+  void PurgeTable(const TableHandle& table, const PurgeOptions& options, StatusCallback on_done);
   void DropTable(const std::string& name, Duration timeout, StatusCallback on_done);
+  void ListTableNames(Duration timeout, ResultCallback<std::vector<std::string>> on_done);
   void ListTables(Duration timeout, ResultCallback<std::vector<TableDescriptionRef>> on_done);
   void RefreshTable(const TableHandle& table, Duration timeout,
                     ResultCallback<TableDescriptionRef> on_done);
@@ -60,6 +72,9 @@ class ClientCore {
   void OpenScanToken(const std::string& token, Duration timeout,
                      ResultCallback<std::shared_ptr<ScanStream>> on_done);
 
+  void OpenChangeStream(const TableHandle& table, ChangeStreamOptions options,
+                        ResultCallback<std::shared_ptr<ChangeSource>> on_done);
+
   void InitializeCluster(Duration timeout, ResultCallback<uint64_t> on_done);
   void GetClusterStatus(Duration timeout, ResultCallback<ClusterStatus> on_done);
   void SetServerMode(const std::string& address, ServerMode mode, Duration timeout,
@@ -73,8 +88,16 @@ class ClientCore {
   void GetActivity(Duration timeout, ResultCallback<ClusterActivity> on_done);
   void CancelScan(uint64_t scan_id, Duration timeout, StatusCallback on_done);
   void FinalizeUpgrade(Duration timeout, ResultCallback<uint32_t> on_done);
+  void AddGrant(const Grant& grant, Duration timeout, StatusCallback on_done);
+  void RevokeGrants(const Grant& filter, Duration timeout, StatusCallback on_done);
+  void RevokeCertificate(const std::string& serial_number, Duration timeout,
+                         StatusCallback on_done);
+  void GetAccessPolicy(Duration timeout, ResultCallback<AccessPolicy> on_done);
   void CheckCluster(const ClusterCheckOptions& options,
                     absl::AnyInvocable<void(ClusterHealth)> on_done);
+
+  // For the requests of src/standby, which have no public interface.
+  MasterClient& GetMasterClient();
 
  private:
   struct Components;

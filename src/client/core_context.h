@@ -10,6 +10,7 @@
 #include "absl/status/statusor.h"
 #include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
+#include "base/release.h"
 #include "client/core_options.h"
 #include "client/task_scheduler.h"
 #include "nyala/types.h"
@@ -56,6 +57,10 @@ class CoreContext {
   ClusterId cluster_id() const { return cluster_id_; }  // Zero until a master has named it.
   void set_cluster_id(ClusterId cluster_id) { cluster_id_ = cluster_id; }
 
+  // The cluster has at least this level. It is 0 for the first moments of a new cluster.
+  FeatureLevel feature_level() const { return feature_level_; }
+  void ObserveFeatureLevel(FeatureLevel level) { feature_level_ = std::max(feature_level_, level); }
+
   // The highest durable timestamp from any server. Every request carries it. A server's bare clock
   // never enters it: if that had jumped, the other servers would refuse this client for good.
   Timestamp observed_timestamp() const { return observed_timestamp_; }
@@ -80,6 +85,7 @@ class CoreContext {
   TaskScheduler scheduler_;
   std::unique_ptr<rpc::RpcClient> rpc_client_;
   ClusterId cluster_id_;
+  FeatureLevel feature_level_ = 0;
   Timestamp observed_timestamp_ = 0;
   MonotonicTime timestamp_expiry_time_ = MonotonicTime::min();
 };

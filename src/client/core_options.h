@@ -39,6 +39,8 @@ struct CoreOptions {
   Duration max_issue_timestamp_age = 10s;
   // A range from which no tablet has answered for this long is confirmed before the next write.
   Duration range_confirmation_lifetime = 2s;
+  // Likewise for each tablet. Well below the time for which a split tablet keeps its retry records.
+  Duration tablet_confirmation_lifetime = 5min;
   // How long a write that does not fit the cached schema may hold up later writes while it waits
   // for a master. It waits for at most half of its timeout.
   Duration schema_check_timeout = 1s;
@@ -46,6 +48,9 @@ struct CoreOptions {
   // ones hold this many bytes.
   Duration unresolved_write_lifetime = 10min;
   uint64_t max_unresolved_bytes = 1 * kGiB;
+  // If their unsent rows for one tablet exceed this, later rows with other keys overtake them, and
+  // an otherwise idle tablet gets them in batches of this size.
+  uint64_t max_timed_out_batch_bytes = 8 * kKiB;
 
   uint64_t scan_page_bytes = 4 * kMiB;     // Of one scan request.
   uint64_t scan_buffer_bytes = 64 * kMiB;  // Of one scan's requested and unread pages.
@@ -53,6 +58,9 @@ struct CoreOptions {
   // Of one scan's calls in progress. A scan of more tablets starts with bulk requests.
   uint32_t scan_window_tablet_count = 32'768;
   uint64_t query_merge_bytes = 512 * kMiB;  // Of the groups that one query holds at a time.
+
+  // A change stream asks one server for its changed tablets at most this often.
+  Duration change_poll_interval = 20ms;
 };
 
 }  // namespace nyala::client

@@ -108,13 +108,16 @@ absl::StatusOr<TableDescriptionRef> DecodeTableInfo(const proto::TableInfo& info
   for (const proto::TableInfo::DroppedRange& dropped : info.dropped_ranges()) {
     table->dropped_ranges.push_back({{dropped.range().lower(), dropped.range().upper()},
                                      dropped.timestamp(),
-                                     dropped.is_provisional()});
+                                     dropped.is_provisional(),
+                                     dropped.is_merged(),
+                                     dropped.provisional_timestamp()});
   }
   table->replication_factor = info.replication_factor();
   table->history_retention = milliseconds(info.history_retention_ms());
   if (info.has_rolling_ranges()) table->rolling_ranges = DecodeRollingRanges(info.rolling_ranges());
   table->min_scan_timestamp =
       info.min_scan_timestamp() != 0 ? info.min_scan_timestamp() : info.timestamp();
+  table->auto_split = info.auto_split();
   table->name_timestamp = info.name_timestamp();
   for (const proto::TableInfo::FormerColumnName& former : info.former_column_names()) {
     table->former_column_names.push_back(
@@ -132,9 +135,10 @@ bool HasPendingTimestamp(const TableDescription& table) {
 
 absl::StatusOr<proto::CreateTableRequest> MakeCreateTableRequest(
     const TableDefinition& definition) {
-  NYALA_ASSIGN_OR_RETURN(const schema::SchemaRef schema,
-                         schema::Schema::Create(definition.columns, definition.primary_key,
-                                                definition.version_column));
+  NYALA_ASSIGN_OR_RETURN(
+      const schema::SchemaRef schema,
+      schema::Schema::Create(definition.columns, definition.primary_key, definition.version_column,
+                             definition.atomic_key_columns));
   NYALA_ASSIGN_OR_RETURN(
       const schema::PartitionSchema partition_schema,
       schema::PartitionSchema::Create(*schema, definition.hash_columns,
@@ -153,6 +157,7 @@ absl::StatusOr<proto::CreateTableRequest> MakeCreateTableRequest(
     return absl::InvalidArgumentError(
         "ranges cannot be combined with range_bounds or range_splits");
   }
+  request.set_auto_split(definition.auto_split);
   request.set_replication_factor(definition.replication_factor);
   NYALA_RETURN_IF_ERROR(
       SetRetentions(definition.history_retention, definition.rolling_ranges, request));
@@ -178,6 +183,7 @@ absl::StatusOr<proto::AlterTableRequest> MakeAlterTableRequest(const TableDescri
   if (alteration.stops_rolling && alteration.rolling_ranges) {
     return absl::InvalidArgumentError("an alteration cannot both set and stop rolling ranges");
   }
+  if (alteration.auto_split) request.set_auto_split(*alteration.auto_split);
   if (alteration.stops_rolling) request.set_stops_rolling(true);
   NYALA_RETURN_IF_ERROR(
       SetRetentions(alteration.history_retention, alteration.rolling_ranges, request));

@@ -1,7 +1,8 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
 add_library(nyala_daemon STATIC ${sources})
-target_link_libraries(nyala_daemon PUBLIC nyala_posix_runtime nyala_master nyala_tserver)
+target_link_libraries(nyala_daemon PUBLIC nyala_posix_runtime nyala_master nyala_tserver
+  nyala_standby)
 nyala_embed_files(nyala_daemon metric_descriptions.tsv)
 
 if(NYALA_SANITIZERS)

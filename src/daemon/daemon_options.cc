@@ -1,8 +1,11 @@
 #include "daemon/daemon_options.h"
 
 #include <sched.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <climits>
 #include <fstream>
 #include <map>
 #include <sstream>
@@ -19,6 +22,7 @@
 #include "base/check.h"
 #include "base/host_name.h"
 #include "base/release.h"
+#include "master/view/tablet_loads.h"
 #include "replication/scaled_timeouts.h"
 #include "runtime/posix/address.h"
 
@@ -27,6 +31,7 @@ namespace {
 
 // An overloaded server exceeds a limit of 32 MiB (journal/decisions/memory-limit.md).
 constexpr uint64_t kMinMemoryLimitBytes = 64 * kMiB;
+constexpr uint64_t kMinSplitBytes = 1 * kMiB;
 // A tablet server is not live after this many of its heartbeat intervals.
 constexpr int kHeartbeatsPerSuspicion = 4;
 constexpr Duration kMinLivenessDuration = 5ms;
@@ -51,7 +56,10 @@ struct Flags {
   std::optional<std::string> copy_rate;
   std::string heartbeat_interval = "100ms";
   std::string suspicion_timeout;
+  std::string write_round_interval = "25ms";
   std::string repair_delay = "30s";
+  std::string split_size = "4GiB";
+  int split_load_percent = 10;
   std::string location;
   std::string memory_limit;
 };
@@ -138,8 +146,24 @@ void AddCommonFlags(CLI::App& command, Flags& flags) {
       .add_option("--suspicion-timeout", flags.suspicion_timeout,
                   "Least delay of a server's heartbeat after which its followers elect new leaders")
       ->type_name("DURATION");
+  command
+      .add_option(
+          "--write-round-interval", flags.write_round_interval,
+          "Interval at which a loaded tablet server replicates small writes; 0s for at once")
+      ->type_name("DURATION");
   command.add_option("--log-level", flags.log_level, "Lowest level logged to standard error")
       ->transform(CLI::IsMember(GetLogLevelsByName(), CLI::ignore_case));
+}
+
+absl::StatusOr<Duration> ParseRoundInterval(const std::string& text) {
+  absl::Duration interval;
+  if (!absl::ParseDuration(absl::AsciiStrToLower(text), &interval) ||
+      (interval != absl::ZeroDuration() &&
+       (interval < absl::Milliseconds(10) || interval > absl::Milliseconds(100)))) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("\"%s\" is neither 0s nor a duration between 10ms and 100ms", text));
+  }
+  return absl::ToChronoNanoseconds(interval);
 }
 
 // Returns the scope of `address`, if this server may listen there.
@@ -260,6 +284,9 @@ absl::StatusOr<RoleOptions> BuildRoleOptions(const Flags& flags) {
         absl::StrCat("--heartbeat-interval and --suspicion-timeout must be at least ",
                      kMinLivenessDuration / 1ms, "ms"));
   }
+  NYALA_ASSIGN_OR_RETURN(
+      host.rounds.interval,
+      AnnotateWithFlag("--write-round-interval", ParseRoundInterval(flags.write_round_interval)));
   host.down_timeout = std::max(host.down_timeout, 3 * host.heartbeat_interval);
   replication::ScaleGroupTimeouts(host);
   host.max_suspicion_timeout =
@@ -271,6 +298,13 @@ absl::StatusOr<master::MasterOptions> BuildMasterOptions(const Flags& flags) {
   NYALA_ASSIGN_OR_RETURN(auto options, BuildRoleOptions<master::MasterOptions>(flags));
   NYALA_ASSIGN_OR_RETURN(options.repair_delay,
                          AnnotateWithFlag("--repair-delay", ParseDuration(flags.repair_delay)));
+  NYALA_ASSIGN_OR_RETURN(options.split_bytes,
+                         AnnotateWithFlag("--split-size", ParseByteSize(flags.split_size)));
+  if (options.split_bytes < kMinSplitBytes) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "--split-size: %s is below the minimum of %dMiB", flags.split_size, kMinSplitBytes / kMiB));
+  }
+  options.split_load = master::kCoreLoad * flags.split_load_percent / 100;
   options.heartbeat_interval =
       std::max(options.heartbeat_interval, 2 * options.host.heartbeat_interval);
   options.liveness_timeout = kHeartbeatsPerSuspicion * options.heartbeat_interval;
@@ -303,6 +337,7 @@ absl::StatusOr<DaemonOptions> BuildDaemonOptions(const Flags& flags, bool is_mas
   if (flags.data_directory.empty()) return absl::InvalidArgumentError("--data-dir is empty");
   NYALA_RETURN_IF_ERROR(CheckAddresses(flags));
   DaemonOptions options;
+  int compaction_job_count = 0;
   int core_count = flags.core_count;
   if (is_master) {
     NYALA_ASSIGN_OR_RETURN(options.role, BuildMasterOptions(flags));
@@ -311,6 +346,12 @@ absl::StatusOr<DaemonOptions> BuildDaemonOptions(const Flags& flags, bool is_mas
     core_count = static_cast<int>(
         std::min<uint64_t>(core_count, tablet_server.memory_limit_bytes / kMinMemoryBytesPerCore));
     tablet_server.host.max_parallel_thread_count = GetOffloadThreadCount(flags, core_count) + 1;
+    // These threads mostly wait for the disk.
+    options.runtime.bulk_read_thread_count = std::clamp(4 * core_count, 8, 16);
+    tablet_server.max_bulk_lookup_task_count = options.runtime.bulk_read_thread_count;
+    uint32_t& job_count = tablet_server.storage.max_concurrent_compactions;
+    job_count = std::min<uint32_t>(job_count, std::max(core_count, 2));
+    compaction_job_count = static_cast<int>(job_count);
     options.role = std::move(tablet_server);
   }
   options.data_directory = flags.data_directory;
@@ -318,12 +359,101 @@ absl::StatusOr<DaemonOptions> BuildDaemonOptions(const Flags& flags, bool is_mas
   options.core_count = core_count;
   // Reads and flushes wait for the disk, so even one core needs two threads for each.
   options.runtime.read_thread_count = std::clamp(core_count, 2, 16);
-  options.runtime.background_thread_count = std::max(core_count / 2, 2);
+  options.runtime.transfer_thread_count = std::max(core_count / 2, 2);
+  // The others prepare scans and remove files.
+  options.runtime.background_thread_count = compaction_job_count + 2;
   options.runtime.scan_thread_count = core_count;
   options.runtime.offload_thread_count = GetOffloadThreadCount(flags, core_count);
   options.runtime.log_level = GetLogLevelsByName().at(flags.log_level);
   options.runtime.certificate_directory = flags.certificate_directory;
   return options;
+}
+
+std::string GetDefaultReplicatorName() {
+  std::array<char, HOST_NAME_MAX + 1> host_name{};
+  gethostname(host_name.data(), host_name.size() - 1);
+  return absl::StrCat(host_name.data(), "/", getpid());
+}
+
+void AddReplicatorFlags(CLI::App& command, Flags& flags, std::string& name) {
+  command.option_defaults()->always_capture_default();
+  command.add_option("--masters", flags.masters, "Addresses of the standby cluster's masters")
+      ->type_name("HOST:PORT,...")
+      ->required();
+  command.add_option("--name", name, "Name in the tables' status; by default HOST/PID")
+      ->type_name("NAME");
+  command.add_option("--http-listen", flags.http_address, "Address for /metrics and /healthz")
+      ->type_name("HOST:PORT");
+  CLI::Option* certificates =
+      command
+          .add_option("--certs-dir", flags.certificate_directory,
+                      "Use mutual TLS with both clusters, with the files in this directory")
+          ->type_name("DIR");
+  command.add_flag("--insecure", flags.is_insecure, "Allow non-loopback addresses without TLS")
+      ->excludes(certificates);
+  command.add_option("--log-level", flags.log_level, "Lowest level logged to standard error")
+      ->transform(CLI::IsMember(GetLogLevelsByName(), CLI::ignore_case));
+}
+
+struct ReplicationFlags {
+  std::string action;
+  std::string table_name;
+  std::string source_masters;
+  std::string timeout = "60s";
+  standby::CreationOptions creation;
+  standby::PromotionOptions promotion;
+};
+
+void AddReplicationFlags(CLI::App& command, Flags& flags, ReplicationFlags& replication) {
+  command.add_option("action", replication.action)
+      ->check(CLI::IsMember({"list", "create", "promote", "drop", "freeze", "unfreeze"}))
+      ->required();
+  command.add_option("--masters", flags.masters)->required();
+  command.add_option("--certs-dir", flags.certificate_directory);
+  command.add_option("--table", replication.table_name);
+  command.add_option("--source-masters", replication.source_masters);
+  command.add_option("--source-table", replication.creation.source_table_name);
+  command.add_option("--replication-factor", replication.creation.replication_factor);
+  command.add_flag("--source-lost", replication.promotion.is_source_lost);
+  command.add_flag("--keep-later-changes", replication.promotion.keeps_later_changes);
+  command.add_flag("--allow-missing-range", replication.promotion.allows_missing_range);
+  command.add_option("--timeout", replication.timeout);
+}
+
+// Leaves the action unset.
+absl::StatusOr<ReplicationCommand> BuildReplicationCommand(const Flags& flags) {
+  ReplicationCommand command;
+  NYALA_ASSIGN_OR_RETURN(command.options.client.master_addresses,
+                         AnnotateWithFlag("--masters", ParseAddressList(flags.masters)));
+  if (!flags.http_address.empty()) {
+    NYALA_RETURN_IF_ERROR(CheckListenAddress(flags, "--http-listen", flags.http_address).status());
+  }
+  command.runtime.log_level = GetLogLevelsByName().at(flags.log_level);
+  command.runtime.certificate_directory = flags.certificate_directory;
+  command.runtime.discards_unsent_bytes = true;
+  return command;
+}
+
+absl::Status SetReplicationAction(ReplicationFlags flags, ReplicationCommand& command) {
+  if (flags.action == "list") {
+    command.action = ReplicationCommand::ListTables();
+  } else if (flags.action == "create") {
+    NYALA_ASSIGN_OR_RETURN(
+        flags.creation.source_masters,
+        AnnotateWithFlag("--source-masters", ParseAddressList(flags.source_masters)));
+    flags.creation.table_name = flags.table_name;
+    command.action = flags.creation;
+  } else if (flags.action == "promote") {
+    NYALA_ASSIGN_OR_RETURN(flags.promotion.timeout,
+                           AnnotateWithFlag("--timeout", ParseDuration(flags.timeout)));
+    flags.promotion.table_name = flags.table_name;
+    command.action = flags.promotion;
+  } else if (flags.action == "drop") {
+    command.action = ReplicationCommand::DropReplication{flags.table_name};
+  } else {
+    command.action = ReplicationCommand::SetReadOnly{flags.table_name, flags.action == "freeze"};
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -341,6 +471,14 @@ absl::StatusOr<Command> ParseCommandLine(int argument_count, const char* const* 
       .add_option("--repair-delay", master_flags.repair_delay,
                   "Silence after which a tablet server's replicas are replaced")
       ->type_name("DURATION");
+  master_command
+      .add_option("--split-size", master_flags.split_size, "Size at which a tablet is split")
+      ->type_name("SIZE");
+  master_command
+      .add_option("--split-load", master_flags.split_load_percent,
+                  "Share of a core below which a tablet's load causes no split; 0 is never")
+      ->type_name("PERCENT")
+      ->check(CLI::Range(0, 100));
 
   Flags tserver_flags{.listen_address = "127.0.0.1:7050",
                       .core_count = GetDefaultCoreCount(limits),
@@ -350,6 +488,17 @@ absl::StatusOr<Command> ParseCommandLine(int argument_count, const char* const* 
   tserver_command
       .add_option("--memory-limit", tserver_flags.memory_limit, "Limit of the resident memory")
       ->type_name("SIZE");
+
+  Flags replicator_flags;
+  std::string replicator_name;
+  CLI::App& replicator_command =
+      *program.add_subcommand("replicator", "Keep a cluster's standby tables up to date");
+  AddReplicatorFlags(replicator_command, replicator_flags, replicator_name);
+
+  // Only `nyala replication` runs this one.
+  ReplicationFlags replication_flags;
+  CLI::App& replication_command = *program.add_subcommand("replication")->group("");
+  AddReplicationFlags(replication_command, replicator_flags, replication_flags);
 
   // Only `nyala replica` runs these two, so the empty group hides them from the help.
   OfflineCommand offline;
@@ -373,6 +522,16 @@ absl::StatusOr<Command> ParseCommandLine(int argument_count, const char* const* 
     return absl::InvalidArgumentError(absl::StrCat(error.what(), "; see nyalad --help"));
   }
   if (list_command.parsed() || export_command.parsed()) return offline;
+  if (replicator_command.parsed() || replication_command.parsed()) {
+    NYALA_ASSIGN_OR_RETURN(ReplicationCommand command, BuildReplicationCommand(replicator_flags));
+    command.action = ReplicationCommand::RunReplicator{
+        replicator_name.empty() ? GetDefaultReplicatorName() : replicator_name,
+        replicator_flags.http_address};
+    if (replication_command.parsed()) {
+      NYALA_RETURN_IF_ERROR(SetReplicationAction(replication_flags, command));
+    }
+    return command;
+  }
   const bool is_master = master_command.parsed();
   return BuildDaemonOptions(is_master ? master_flags : tserver_flags, is_master);
 }

@@ -8,6 +8,7 @@
 #include "absl/status/statusor.h"
 #include "daemon/cgroup_limits.h"
 #include "daemon/offline_commands.h"
+#include "daemon/replication_commands.h"
 #include "master/master_options.h"
 #include "runtime/posix/posix_runtime.h"
 #include "tserver/tablet_server_options.h"
@@ -27,7 +28,7 @@ struct HelpText {
   std::string text;
 };
 
-using Command = std::variant<DaemonOptions, OfflineCommand, HelpText>;
+using Command = std::variant<DaemonOptions, OfflineCommand, ReplicationCommand, HelpText>;
 
 // Gives InvalidArgument, with a message for the operator. Resolves the listening addresses.
 absl::StatusOr<Command> ParseCommandLine(int argument_count, const char* const* arguments,

@@ -2,14 +2,38 @@
 
 #include <utility>
 
+#include "absl/strings/ascii.h"
+#include "absl/strings/escaping.h"
+#include "absl/strings/str_cat.h"
 #include "daemon/prometheus_text.h"
 
 namespace nyala::daemon {
 
-void HttpEndpoint::HandleRequest(const HttpRequest& request, HttpResponder respond) const {
+void HttpEndpoint::HandleRequest(HttpRequest request, const PeerIdentity& identity,
+                                 HttpResponder respond) {
+  constexpr size_t kMaxLoggedPathBytes = 64;
+  HttpResponder audit = [this, identity, path = request.path.substr(0, kMaxLoggedPathBytes),
+                         respond = std::move(respond)](HttpResponse response) mutable {
+    if (response.status_code == 403) {
+      refusal_log_.RecordRefusal(
+          "HTTP client " + DescribeIdentity(identity), absl::CEscape(path),
+          absl::UnauthenticatedError(absl::StripTrailingAsciiWhitespace(response.body)));
+    }
+    respond(std::move(response));
+  };
+  if (const absl::Status status = server_.GetAuthorizer().CheckCertificate(identity);
+      !status.ok()) {
+    return audit({absl::IsUnavailable(status) ? 503U : 403U, absl::StrCat(status.message(), "\n")});
+  }
+  if (identity.role == PeerRole::kUser) request.user_name = identity.name;
+  ServeRequest(request, std::move(audit));
+}
+
+void HttpEndpoint::ServeRequest(const HttpRequest& request, HttpResponder respond) const {
   if (request.path == "/healthz") return respond({200, "ok\n"});
   if (request.path == "/readyz") return respond(CheckReadiness());
   if (request.path == "/metrics") {
+    if (request.user_name) return respond({403, "the metrics need the role reader\n"});
     if (server_.master) return respond(RenderMetrics(server_.master->GetLeaderMetrics()));
     return server_.tablet_server->CollectTableMetrics(
         [this, respond = std::move(respond)](MetricValues values) mutable {

@@ -6,6 +6,7 @@
 
 #include "base/http_message.h"
 #include "master/master.h"
+#include "rpc/refusal_log.h"
 #include "tserver/tablet_server.h"
 
 namespace nyala::daemon {
@@ -14,6 +15,9 @@ namespace nyala::daemon {
 struct Server {
   replication::Host& GetHost() const {
     return master ? master->GetHost() : tablet_server->GetHost();
+  }
+  const rpc::Authorizer& GetAuthorizer() const {
+    return master ? master->GetAuthorizer() : tablet_server->GetAuthorizer();
   }
   std::string GetAddress() const {
     return master ? master->GetAddress() : tablet_server->GetAddress();
@@ -27,14 +31,16 @@ class HttpEndpoint {
  public:
   HttpEndpoint(const Runtime& runtime, const Server& server) : runtime_(runtime), server_(server) {}
 
-  void HandleRequest(const HttpRequest& request, HttpResponder respond) const;
+  void HandleRequest(HttpRequest request, const PeerIdentity& identity, HttpResponder respond);
 
  private:
+  void ServeRequest(const HttpRequest& request, HttpResponder respond) const;
   HttpResponse CheckReadiness() const;
   HttpResponse RenderMetrics(MetricValues role_values) const;
 
   const Runtime& runtime_;
   const Server& server_;
+  rpc::RefusalLog refusal_log_{runtime_};
   const uint64_t start_wall_time_nanos_ = runtime_.clock.GetWallTimeNanos();
 };
 

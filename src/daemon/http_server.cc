@@ -75,7 +75,7 @@ class BeastHttpServer final : public HttpServer {
 
     void HandleRequest(const http::request<http::empty_body>& header) {
       is_head_ = header.method() == http::verb::head;
-      if (stream_->GetPeerRole() < PeerRole::kReader) {
+      if (stream_->GetPeerRole() == PeerRole::kNone) {
         return SendResponse({403, "the certificate has no role\n"});
       }
       if (header.method() != http::verb::get && !is_head_) {
@@ -83,9 +83,10 @@ class BeastHttpServer final : public HttpServer {
       }
       const std::optional<HttpRequest> request = ParseRequestTarget(header.target());
       if (!request) return SendResponse({400, "malformed path or query\n"});
-      server_.handler_(*request, [this, token = guard_.GetToken()](HttpResponse response) {
-        if (!token.IsCancelled()) SendResponse(std::move(response));
-      });
+      server_.handler_(*request, stream_->GetPeerIdentity(),
+                       [this, token = guard_.GetToken()](HttpResponse response) {
+                         if (!token.IsCancelled()) SendResponse(std::move(response));
+                       });
     }
 
     void SendResponse(HttpResponse response) {

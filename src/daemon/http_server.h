@@ -20,7 +20,7 @@ struct HttpServerOptions {
 // Used on the loop only. Answers one GET or HEAD request per connection, from any role.
 class HttpServer {
  public:
-  using Handler = absl::AnyInvocable<void(const HttpRequest&, HttpResponder)>;
+  using Handler = absl::AnyInvocable<void(const HttpRequest&, const PeerIdentity&, HttpResponder)>;
 
   static absl::StatusOr<std::unique_ptr<HttpServer>> Listen(const Runtime& runtime,
                                                             const std::string& address,

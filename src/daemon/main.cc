@@ -1,4 +1,4 @@
-// nyalad: runs one master or tablet server.
+// nyalad: runs one master, tablet server or replicator.
 #include <csignal>
 #include <cstdio>
 #include <functional>
@@ -51,7 +51,7 @@ absl::StatusOr<bool> RunServer(const DaemonOptions& options) {
                          posix::PosixRuntime::Create(options.runtime));
   const Runtime& runtime = posix_runtime->GetRuntime();
   Server server;
-  const HttpEndpoint http_endpoint(runtime, server);
+  HttpEndpoint http_endpoint(runtime, server);
   bool is_stopping = false;
   posix_runtime->HandleTerminationSignals([&] {
     if (std::exchange(is_stopping, true)) {
@@ -115,9 +115,14 @@ int RunCommandLine(int argument_count, const char* const* arguments) {
     absl::PrintF("%s", help->text);
     return 0;
   }
-  const auto* offline = std::get_if<OfflineCommand>(&*command);
-  const absl::Status status = offline != nullptr ? RunOfflineCommand(*offline)
-                                                 : RunDaemon(std::get<DaemonOptions>(*command));
+  absl::Status status;
+  if (const auto* offline = std::get_if<OfflineCommand>(&*command)) {
+    status = RunOfflineCommand(*offline);
+  } else if (const auto* replication = std::get_if<ReplicationCommand>(&*command)) {
+    status = RunReplicationCommand(*replication);
+  } else {
+    status = RunDaemon(std::get<DaemonOptions>(*command));
+  }
   return status.ok() ? 0 : ReportError(status, kFailureExitCode);
 }
 

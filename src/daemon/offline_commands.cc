@@ -160,6 +160,12 @@ absl::Status ExportReplica(FileSystem& file_system, const OfflineCommand& comman
   const auto stale_rows =
       command.includes_stale_rows ? storage::StaleRows::kInclude : storage::StaleRows::kSkip;
   NYALA_ASSIGN_OR_RETURN(const auto tablet, RestoreOfflineTablet(replica, stale_rows));
+  if (tablet.lifecycle == tserver::TabletLifecycle::kReleased) {
+    const auto [left_id, right_id] = tserver::ListChildIds(tablet.split->message);
+    return absl::FailedPreconditionError(
+        absl::StrCat("the tablet was split and has no rows; export tablets ", left_id.value(),
+                     " and ", right_id.value(), " instead"));
+  }
   NYALA_RETURN_IF_ERROR(WriteLine(DescribeReplica(tablet, replica.log_end)));
   Json definition = DescribeTable(*tablet.table);
   definition["replication_factor"] = replica.voter_count | 1;  // It must be odd.

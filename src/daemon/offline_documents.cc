@@ -55,13 +55,22 @@ Json DescribeReplica(const tserver::OfflineTablet& tablet, const tserver::Offlin
       schema::PartitionSchema::GetRange(tablet.partition.lower, tablet.partition.upper);
   Json column_names = Json::array();
   for (const schema::Column& column : schema.columns()) column_names.push_back(column.name);
+  Json child_ids = Json::array();
+  if (tablet.split) {
+    for (const TabletId id : tserver::ListChildIds(tablet.split->message))
+      child_ids.push_back(id.value());
+  }
   return {{"table_id", tablet.table->table_id().value()},
           {"column_names", column_names},
           {"bucket", schema::PartitionSchema::GetBucket(tablet.partition.lower)},
           {"bucket_count", partition_schema.bucket_count()},
           {"range_start", FormatBound(schema, range_indexes, range.lower)},
           {"range_end", FormatBound(schema, range_indexes, range.upper)},
-          {"is_dropped", tablet.is_sealed},
+          {"key_start", FormatBound(schema, schema.key_column_indexes(), tablet.keys.lower)},
+          {"key_end", FormatBound(schema, schema.key_column_indexes(), tablet.keys.upper)},
+          {"is_dropped", tablet.lifecycle == tserver::TabletLifecycle::kSealed},
+          {"child_tablet_ids", child_ids},
+          {"has_released_rows", tablet.lifecycle == tserver::TabletLifecycle::kReleased},
           {"last_term", log_end.last_entry_id.term},
           {"last_index", log_end.last_entry_id.index},
           {"last_timestamp", log_end.last_timestamp},
@@ -87,6 +96,7 @@ Json DescribeTable(const tserver::TableMetadata& table) {
   const schema::PartitionSchema& partition_schema = table.partition_schema();
   return {{"columns", columns},
           {"primary_key", ListColumnNames(schema, schema.key_column_indexes())},
+          {"atomic_key_columns", schema.ListAtomicKeyColumnNames()},
           {"version_column", version_index ? Json(schema.column(*version_index).name) : Json()},
           {"hash_columns", ListColumnNames(schema, partition_schema.GetHashColumnIndexes(schema))},
           {"hash_buckets", partition_schema.bucket_count()},

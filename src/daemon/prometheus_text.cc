@@ -80,7 +80,7 @@ std::string FormatMetrics(const MetricValues& values, const std::string& role) {
   for (const auto& [name, value] : values) samples.insert(ConvertToSeconds(name, value));
   for (const auto& [family, description] : GetDescriptions()) {
     if (absl::EndsWith(family, "_total") &&
-        (description.role == role || description.role == "all")) {
+        (description.role == role || (description.role == "all" && role != "replicator"))) {
       samples.try_emplace(std::string(family), 0);
     }
   }

@@ -1,6 +1,7 @@
 #include "diagnosis/activity.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
@@ -36,6 +37,12 @@ void AddEntry(const proto::ScanActivity& source, proto::ScanActivity& target) {
   target.set_running_request_count(target.running_request_count() + source.running_request_count());
 }
 
+void AddEntry(const proto::Usage& source, proto::Usage& target) {
+  target.set_load(target.load() + source.load());
+  target.set_data_bytes(target.data_bytes() + source.data_bytes());
+}
+
+uint64_t GetId(const proto::Usage& usage) { return usage.id(); }
 uint64_t GetId(const proto::ClientActivity& client) { return client.client_id(); }
 uint64_t GetId(const proto::ScanActivity& scan) { return scan.scan_id(); }
 double GetWeight(const proto::ClientActivity& client) { return GetConcurrency(client.traffic()); }
@@ -66,6 +73,25 @@ void KeepHeaviest(google::protobuf::RepeatedPtrField<Entry>& entries, size_t max
   entries.erase(entries.begin() + kept_count, entries.end());
 }
 
+void KeepBusiestAndLargest(google::protobuf::RepeatedPtrField<proto::Usage>& usages,
+                           size_t max_count) {
+  const auto get_end = [&](size_t count) {
+    return usages.pointer_begin() + static_cast<int>(std::min<size_t>(usages.size(), count));
+  };
+  const auto is_busier = [](const proto::Usage* left, const proto::Usage* right) {
+    return std::tuple(left->load(), left->data_bytes(), left->id()) >
+           std::tuple(right->load(), right->data_bytes(), right->id());
+  };
+  std::partial_sort(get_end(0), get_end(max_count), usages.pointer_end(), is_busier);
+  std::partial_sort(get_end(max_count), get_end(2 * max_count), usages.pointer_end(),
+                    [](const proto::Usage* left, const proto::Usage* right) {
+                      return std::pair(left->data_bytes(), left->id()) >
+                             std::pair(right->data_bytes(), right->id());
+                    });
+  usages.erase(usages.begin() + (get_end(2 * max_count) - get_end(0)), usages.end());
+  std::sort(usages.pointer_begin(), usages.pointer_end(), is_busier);
+}
+
 }  // namespace
 
 double GetConcurrency(const proto::RequestTraffic& traffic) {
@@ -81,6 +107,10 @@ double GetBytesPerSecond(const proto::RequestTraffic& traffic) {
 void KeepHeaviestEntries(proto::GetActivityResponse& activity, size_t max_entry_count) {
   KeepHeaviest(*activity.mutable_scans(), max_entry_count);
   KeepHeaviest(*activity.mutable_clients(), max_entry_count);
+  for (auto* usages :
+       {activity.mutable_servers(), activity.mutable_tables(), activity.mutable_tablets()}) {
+    KeepBusiestAndLargest(*usages, max_entry_count);
+  }
 }
 
 proto::GetActivityResponse MergeActivity(std::span<const proto::GetActivityResponse> reports,
@@ -96,9 +126,13 @@ proto::GetActivityResponse MergeActivity(std::span<const proto::GetActivityRespo
     AddTraffic(report.tablet_traffic(), *total.mutable_tablet_traffic());
     total.mutable_scans()->MergeFrom(report.scans());
     total.mutable_clients()->MergeFrom(report.clients());
+    total.mutable_servers()->MergeFrom(report.servers());
+    total.mutable_tables()->MergeFrom(report.tables());
+    total.mutable_tablets()->MergeFrom(report.tablets());
   }
   MergeEqualEntries(*total.mutable_scans());
   MergeEqualEntries(*total.mutable_clients());
+  MergeEqualEntries(*total.mutable_tables());
   KeepHeaviestEntries(total, max_entry_count);
   return total;
 }

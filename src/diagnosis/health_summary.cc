@@ -22,6 +22,7 @@ using enum HealthState;
 constexpr size_t kMaxListedCountPerKind = 5;
 // One stall makes a server degraded for a few seconds, which needs no operator.
 constexpr Duration kMinReportedDegradation = 10s;
+constexpr Duration kMaxStandbyLag = 30s;
 constexpr std::chrono::seconds kCertificateWarningPeriod = 30 * 24h;
 
 struct KindDescription {
@@ -69,6 +70,9 @@ constexpr std::array<KindDescription, kFindingKindCount> kDescriptions = {{
     {"stuck_ddl", kDegraded,
      "Provide what it needs; the operation then finishes by itself. Dropping a table ends its "
      "creation."},
+    {"standby_lag", kDegraded,
+     "Start `nyalad replicator`, and check the source cluster and the link to it. If the source is "
+     "lost, run `nyala replication promote`."},
     {"moving_tablets", kRebalancing, "None is needed. `nyala cluster check --wait SECONDS` waits."},
     {"changing_witnesses", kRebalancing,
      "Stop no server until `nyala cluster check --wait SECONDS` passes. That takes seconds, or up "
@@ -78,6 +82,8 @@ constexpr std::array<KindDescription, kFindingKindCount> kDescriptions = {{
     {"unreachable_server", kWarning,
      "Start it, or check its log and network. If it is gone for good, run "
      "`nyala cluster drain ADDRESS`."},
+    {"too_few_locations", kWarning,
+     "Start a tablet server in a third location, or run `nyala cluster drain ADDRESS --cancel`."},
     {"disk_low", kWarning, kDiskStep},
     {"certificate_expiring", kWarning, kCertificateStep},
     {"quarantined_data", kWarning,
@@ -89,6 +95,8 @@ constexpr std::array<KindDescription, kFindingKindCount> kDescriptions = {{
     {"omitted_replicas", kWarning,
      "If a table or range is missing, get its rows with `nyala replica export`. Then run "
      "`nyala cluster drain ADDRESS --discard-omitted-replicas`, and empty its data directory."},
+    {"standby_copy", kWarning,
+     "Keep `nyalad replicator` running. `nyala replication status` shows the progress."},
     {"unfinished_upgrade", kWarning,
      "Bring all servers to one release. When no rollback is planned, run "
      "`nyala cluster finalize-upgrade`."},
@@ -99,6 +107,23 @@ void AddTabletFinding(FindingKind kind, uint64_t count, const char* condition,
   if (count == 0) return;
   summary.AddFinding(kind,
                      absl::StrCat(count, count == 1 ? " tablet is " : " tablets are ", condition));
+}
+
+void AssessStandbyTable(const proto::StandbyStatus& table, HealthSummary& summary) {
+  const proto::StandbyProgress& progress = table.state().progress();
+  const std::string prefix = absl::StrCat("standby table '", table.table_name(), "' ");
+  const std::string cause = progress.error().empty() ? "" : ": " + progress.error();
+  if (table.state().is_damaged()) {
+    summary.AddFinding(kStandbyLag, absl::StrCat(prefix, "is damaged", cause));
+  } else if (table.state().is_promoting()) {
+    summary.AddFinding(kStandbyLag, prefix + "has an unfinished promotion");
+  } else if (progress.standby_timestamp() == 0) {
+    summary.AddFinding(cause.empty() ? kStandbyCopy : kStandbyLag,
+                       absl::StrCat(prefix, "has no complete copy of its source yet", cause));
+  } else if (std::chrono::milliseconds(table.lag_ms()) > kMaxStandbyLag) {
+    summary.AddFinding(kStandbyLag, absl::StrCat(prefix, "is ", table.lag_ms() / 1000,
+                                                 " s behind its source", cause));
+  }
 }
 
 void AssessServer(const char* role, const proto::ServerStatus& server, int64_t wall_time_seconds,
@@ -215,6 +240,35 @@ void AssessWitnesses(const proto::GetClusterStatusResponse& cluster, HealthSumma
   }
 }
 
+// With two locations, one has the majority of each tablet. A cluster that never had three has no
+// finding, since its locations promise nothing.
+void AssessLocations(const proto::GetClusterStatusResponse& cluster, HealthSummary& summary) {
+  constexpr size_t kMinLocationCount = 3;
+  std::set<std::string> usable_locations;
+  std::map<std::string, std::string> drained_addresses;  // By location.
+  for (const proto::ServerStatus& server : cluster.tservers()) {
+    // A server without a location is its own failure domain.
+    if (server.mode() != proto::SERVER_MODE_DRAINING) {
+      usable_locations.insert(server.location().empty() ? server.server().address()
+                                                        : server.location());
+    } else if (!server.location().empty()) {
+      drained_addresses[server.location()] = server.server().address();
+    }
+  }
+  std::erase_if(drained_addresses,
+                [&](const auto& entry) { return usable_locations.contains(entry.first); });
+  if (cluster.tablet_count() == 0 || usable_locations.size() >= kMinLocationCount ||
+      usable_locations.size() + drained_addresses.size() < kMinLocationCount) {
+    return;
+  }
+  const auto& [location, address] = *drained_addresses.begin();
+  summary.AddFinding(kTooFewLocations,
+                     absl::StrCat("all tablet servers of location '", location,
+                                  "' are drained, so each tablet "
+                                  "has a majority of its replicas in one location"),
+                     address);
+}
+
 void AssessReleases(const proto::GetClusterStatusResponse& cluster, HealthSummary& summary) {
   std::set<std::string> versions;
   uint32_t common_level = std::numeric_limits<uint32_t>::max();
@@ -308,7 +362,11 @@ HealthSummary AssessCluster(const proto::GetClusterStatusResponse& cluster) {
                                     server.replica_count(), " replicas"),
                        address);
   }
+  for (const proto::StandbyStatus& table : cluster.standby_tables()) {
+    AssessStandbyTable(table, summary);
+  }
   AssessLinks(cluster, summary);
+  AssessLocations(cluster, summary);
   AssessReleases(cluster, summary);
   // Every outage changes witnesses, which needs no finding beside that of the outage.
   if (summary.GetState() <= kRebalancing) AssessWitnesses(cluster, summary);

@@ -25,15 +25,18 @@ enum class FindingKind : uint8_t {
   kMissingWitnesses,
   kDegradedServer,
   kStuckDdl,
+  kStandbyLag,
   kMovingTablets,
   kChangingWitnesses,
   kBlockedRepair,
   kUnreachableServer,
+  kTooFewLocations,
   kDiskLow,
   kCertificateExpiring,
   kQuarantinedData,
   kRetainedData,
   kOmittedReplicas,
+  kStandbyCopy,
   kUnfinishedUpgrade,
 };
 

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "absl/strings/str_format.h"
+#include "master/ddl/standby_tables.h"
 #include "master/status/master_monitor.h"
 #include "rpc/degradation.h"
 
@@ -39,8 +40,16 @@ replication::Replica::IndexCallback AdminService::AnswerOnSuccess(rpc::ServerCal
 
 void AdminService::HandleGetClusterStatus(rpc::ServerCallPtr call) {
   context_.FindCatalogReplica()->ConfirmMajority(AnswerOnSuccess<proto::GetClusterStatusResponse>(
-      std::move(call),
-      [this](const rpc::ServerCallPtr& confirmed) { confirmed->Respond(DescribeCluster()); }));
+      std::move(call), [this](const rpc::ServerCallPtr& confirmed) {
+        proto::GetClusterStatusResponse response = DescribeCluster();
+        // A user's backup or import needs the cluster's ID and size, but these may name any table.
+        if (confirmed->user_name()) {
+          response.clear_delayed_operations();
+          response.clear_standby_tables();
+          response.clear_repair_blocked_reason();
+        }
+        confirmed->Respond(response);
+      }));
 }
 
 proto::GetClusterStatusResponse AdminService::DescribeCluster() const {
@@ -85,12 +94,16 @@ proto::GetClusterStatusResponse AdminService::DescribeCluster() const {
   for (std::string& line : operation_driver_.DescribeDelayedOperations()) {
     response.add_delayed_operations(std::move(line));
   }
+  for (std::string& line : split_driver_.DescribeDelayedSplits()) {
+    response.add_delayed_operations(std::move(line));
+  }
   for (const auto& [table_id, problem] : range_roller_.problems()) {
     response.add_delayed_operations(problem);
   }
   for (const auto& [master_id, status] : context_.master_statuses) {
     *response.add_master_statuses() = status;
   }
+  DescribeStandbyTables(context_, response);
   response.set_master_group_problem(DescribeMasterGroupProblem(context_));
   response.set_feature_level(context_.catalog.feature_level());
   response.set_wall_time_seconds(Duration(context_.runtime.clock.GetWallTimeNanos()) / 1s);

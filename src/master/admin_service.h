@@ -6,6 +6,7 @@
 #include "master/ddl/range_roller.h"
 #include "master/master_context.h"
 #include "master/placement/replica_manager.h"
+#include "master/split/split_driver.h"
 #include "rpc/rpc_server.h"
 
 namespace nyala::master {
@@ -13,10 +14,12 @@ namespace nyala::master {
 class AdminService {
  public:
   AdminService(MasterContext& context, const OperationDriver& operation_driver,
-               const RangeRoller& range_roller, CatalogWriter& catalog_writer,
-               const ReplicaManager& replica_manager, LogIndex& decision_index)
+               const SplitDriver& split_driver, const RangeRoller& range_roller,
+               CatalogWriter& catalog_writer, const ReplicaManager& replica_manager,
+               LogIndex& decision_index)
       : context_(context),
         operation_driver_(operation_driver),
+        split_driver_(split_driver),
         range_roller_(range_roller),
         catalog_writer_(catalog_writer),
         repair_planner_(replica_manager.repair_planner()),
@@ -44,6 +47,7 @@ class AdminService {
 
   MasterContext& context_;
   const OperationDriver& operation_driver_;
+  const SplitDriver& split_driver_;
   const RangeRoller& range_roller_;
   CatalogWriter& catalog_writer_;
   const RepairPlanner& repair_planner_;

@@ -16,11 +16,6 @@ std::string DescribeDdl(const char* verb, const std::string& table_name, uint64_
   return absl::StrFormat("%s table %s (request %016x)", verb, table_name, request_id);
 }
 
-// A name may hold any character, and must not end the line or the quotation.
-std::string QuoteName(const std::string& name) {
-  return absl::StrCat("'", absl::Utf8SafeCEscape(name.substr(0, schema::kMaxNameBytes)), "'");
-}
-
 void ListColumnChanges(const std::string& encoded_alteration, std::vector<std::string>& changes) {
   const auto alteration = schema::SchemaAlteration::Decode(encoded_alteration);
   if (!alteration.ok()) return;
@@ -54,6 +49,10 @@ void LogOnRefusal(Logger& logger, rpc::ServerCall& call, std::string line) {
 
 }  // namespace
 
+std::string QuoteName(const std::string& name) {
+  return absl::StrCat("'", absl::Utf8SafeCEscape(name.substr(0, schema::kMaxNameBytes)), "'");
+}
+
 void LogAction(Logger& logger, rpc::ServerCall& call, const std::string& action) {
   std::string line = FormatLine(call, action);
   logger.LogInfo("%s", line);
@@ -68,6 +67,11 @@ void AuditLog::RecordAction(const std::string& action, rpc::ServerCall& call) {
   call.AddCompletionCallback(guard_.Wrap([this](const rpc::CallOutcome& outcome) {
     if (IsRefusal(outcome.status)) last_line_.clear();
   }));
+}
+
+std::string AuditLog::DescribeTable(uint64_t table_id) const {
+  const proto::TableInfo* table = catalog_.FindLastTableInfo(TableId(table_id));
+  return table != nullptr ? QuoteName(table->name()) : absl::StrCat(table_id);
 }
 
 std::string AuditLog::DescribeAction(const proto::CreateTableRequest& request) {
@@ -86,16 +90,28 @@ std::string AuditLog::DescribeAction(const proto::AlterTableRequest& request) co
   add_change("give new ranges ", request.bucket_count(), " buckets");
   add_change("keep history for ", request.history_retention_ms(), " ms");
   add_change("roll ranges of ", request.rolling_ranges().interval_ms(), " ms");
+  if (request.has_standby_change()) {
+    changes.emplace_back(request.standby_change().has_state() ? "replicate" : "end replication");
+  }
+  if (request.has_is_read_only()) {
+    changes.emplace_back(request.is_read_only() ? "make read-only" : "make writable");
+  }
   if (request.stops_rolling()) changes.emplace_back("stop rolling ranges");
-  const proto::TableInfo* table = catalog_.FindLastTableInfo(TableId(request.table_id()));
-  const std::string name =
-      table != nullptr ? QuoteName(table->name()) : absl::StrCat(request.table_id());
+  if (request.has_auto_split()) {
+    changes.emplace_back(request.auto_split() ? "split automatically" : "stop automatic splits");
+  }
+  const std::string name = DescribeTable(request.table_id());
   return absl::StrCat(DescribeDdl("alter", name, request.request_id()), ": ",
                       absl::StrJoin(changes, ", "));
 }
 
 std::string AuditLog::DescribeAction(const proto::DropTableRequest& request) {
   return DescribeDdl("drop", QuoteName(request.name()), request.request_id());
+}
+
+std::string AuditLog::DescribeAction(const proto::SplitTableRequest& request) const {
+  return absl::StrFormat("split table %s at %d keys", DescribeTable(request.table_id()),
+                         request.primary_keys_size());
 }
 
 std::string AuditLog::DescribeAction(const proto::SetServerModeRequest& request) {
@@ -121,6 +137,19 @@ std::string AuditLog::DescribeAction(const proto::CancelScanRequest& request) {
 
 std::string AuditLog::DescribeAction(const proto::FinalizeUpgradeRequest& /*request*/) {
   return "finalize the upgrade";
+}
+
+std::string AuditLog::DescribeAction(const proto::ChangeAccessRequest& request) {
+  const proto::Grant& grant = request.has_grant() ? request.grant() : request.revoke();
+  const std::string privilege = absl::StrCat(
+      rpc::GetPrivilegeName(grant.privilege()), " on ",
+      grant.table_pattern().empty() ? "any pattern" : QuoteName(grant.table_pattern()));
+  std::string action = "revoke certificate " + QuoteName(request.revoke_serial_number());
+  if (request.has_grant())
+    action = absl::StrCat("grant ", privilege, " to ", QuoteName(grant.user_name()));
+  if (request.has_revoke())
+    action = absl::StrCat("revoke ", privilege, " from ", QuoteName(grant.user_name()));
+  return absl::StrFormat("%s (request %016x)", action, request.request_id());
 }
 
 }  // namespace nyala::master

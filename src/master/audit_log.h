@@ -10,6 +10,9 @@
 
 namespace nyala::master {
 
+// A name may hold any character, and must not end the line or the quotation.
+std::string QuoteName(const std::string& name);
+
 // Logs `action` before it has any effect, and once more if `call` is then refused.
 void LogAction(Logger& logger, rpc::ServerCall& call, const std::string& action);
 
@@ -29,12 +32,15 @@ class AuditLog {
   static std::string DescribeAction(const proto::CreateTableRequest& request);
   std::string DescribeAction(const proto::AlterTableRequest& request) const;
   static std::string DescribeAction(const proto::DropTableRequest& request);
+  std::string DescribeAction(const proto::SplitTableRequest& request) const;
   static std::string DescribeAction(const proto::SetServerModeRequest& request);
   static std::string DescribeAction(const proto::ChangeMastersRequest& request);
   static std::string DescribeAction(const proto::RecoverTabletsRequest& request);
   static std::string DescribeAction(const proto::CancelScanRequest& request);
   static std::string DescribeAction(const proto::FinalizeUpgradeRequest& request);
+  static std::string DescribeAction(const proto::ChangeAccessRequest& request);
 
+  std::string DescribeTable(uint64_t table_id) const;
   void RecordAction(const std::string& action, rpc::ServerCall& call);
 
   Logger& logger_;

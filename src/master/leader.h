@@ -1,6 +1,7 @@
 // The components that run only while this master leads.
 #pragma once
 
+#include "master/access/access_service.h"
 #include "master/admin_service.h"
 #include "master/catalog/catalog_writer.h"
 #include "master/ddl/ddl_service.h"
@@ -9,8 +10,13 @@
 #include "master/ddl/operation_driver.h"
 #include "master/master_membership.h"
 #include "master/placement/replica_manager.h"
+#include "master/purge/purge_service.h"
 #include "master/recovery/rollback_detector.h"
 #include "master/recovery/tablet_recovery.h"
+#include "master/split/auto_splitter.h"
+#include "master/split/parent_releaser.h"
+#include "master/split/split_driver.h"
+#include "master/split/split_service.h"
 #include "master/upgrade_service.h"
 
 namespace nyala::master {
@@ -22,16 +28,23 @@ struct Leader {
       : term(leader_term),
         rollback_detector(context),
         catalog_writer(context),
-        ddl_service(context, decision_index),
+        policy_publisher(context),
+        access_service(context, policy_publisher),
+        ddl_service(context, decision_index, policy_publisher),
         operation_driver(context),
         drop_confirmer(context),
+        split_service(context, decision_index),
+        split_driver(context),
+        parent_releaser(context),
         replica_manager(context),
+        auto_splitter(context, split_service, replica_manager.repair_planner()),
         garbage_collector(context),
+        purge_service(context),
         master_membership(context),
         upgrade_service(context),
         tablet_recovery(context, replica_manager.repair_planner()),
-        admin_service(context, operation_driver, ddl_service.range_roller(), catalog_writer,
-                      replica_manager, decision_index) {}
+        admin_service(context, operation_driver, split_driver, ddl_service.range_roller(),
+                      catalog_writer, replica_manager, decision_index) {}
 
   // Each component does a bounded amount of work, and requests another step if it has more.
   void RunStep(const ClusterChanges& changes) {
@@ -41,11 +54,18 @@ struct Leader {
 
     if (!rollback_detector.CheckCatalog()) return;
     catalog_writer.RunStep();
+    policy_publisher.RunStep();
+    access_service.RunStep();
     ddl_service.RunStep();
     operation_driver.RunStep();
     drop_confirmer.RunStep();
-    replica_manager.RunStep();
+    split_service.RunStep();
+    split_driver.RunStep();
+    parent_releaser.RunStep();
+    replica_manager.RunStep(split_service.HasQueuedAutomaticKeys());
+    auto_splitter.RunStep();
     garbage_collector.RunStep();
+    purge_service.RunStep();
     master_membership.RunStep();
     upgrade_service.RunStep();
     admin_service.DrainDegradedServer();
@@ -57,11 +77,18 @@ struct Leader {
   LogIndex decision_index = 0;
   RollbackDetector rollback_detector;
   CatalogWriter catalog_writer;
+  PolicyPublisher policy_publisher;
+  AccessService access_service;
   DdlService ddl_service;
   OperationDriver operation_driver;
   DropConfirmer drop_confirmer;
+  SplitService split_service;
+  SplitDriver split_driver;
+  ParentReleaser parent_releaser;
   ReplicaManager replica_manager;
+  AutoSplitter auto_splitter;
   GarbageCollector garbage_collector;
+  PurgeService purge_service;
   MasterMembership master_membership;
   UpgradeService upgrade_service;
   TabletRecovery tablet_recovery;

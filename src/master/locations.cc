@@ -4,6 +4,7 @@
 
 #include "absl/container/btree_map.h"
 #include "absl/container/flat_hash_map.h"
+#include "absl/strings/str_cat.h"
 #include "rpc/location_page.h"
 
 namespace nyala::master {
@@ -59,6 +60,13 @@ class PageBuilder {
 
 }  // namespace
 
+absl::Status CheckSplitSupport(const Table& table, const proto::GetLocationsRequest& request) {
+  if (request.supports_splits() || table.children.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrCat(
+      "table '", table.info.name(),
+      "' has split tablets, which need a client of release 0.5.0 or later; upgrade this client"));
+}
+
 proto::GetLocationsResponse ListLocations(const Catalog& catalog, const ClusterView& view,
                                           const Table& table,
                                           const proto::GetLocationsRequest& request,
@@ -67,16 +75,28 @@ proto::GetLocationsResponse ListLocations(const Catalog& catalog, const ClusterV
   response.set_is_confirmed(is_confirmed);
   response.set_table_version(table.info.version());
   response.set_table_timestamp(table.info.timestamp());
+  if (const auto& bounds = catalog.unknown_tablet_id_bounds(); !bounds.empty()) {
+    response.set_first_certain_tablet_id(bounds.back());
+  }
   for (const int range_index : table.layout.ListBucketStepRanges()) {
     const proto::KeyRange& range = table.info.ranges(range_index);
     proto::KeyRange& step = *response.add_bucket_steps();
     step.set_lower(range.lower());
     step.set_bucket_count(range.bucket_count());
   }
-  const auto [tablets, has_more] = table.layout.ListOverlappingTablets(
+  const auto [roots, has_more] = table.layout.ListOverlappingTablets(
       table.info, {request.partition_start(), request.partition_end()},
       {request.range_keys().lower(), request.range_keys().upper()}, max_tablet_count);
-  response.set_has_more(has_more);
+  std::vector<TabletId> tablet_ids;
+  std::vector<TabletPosition> tablets;
+  tablet_ids.reserve(roots.size());
+  tablets.reserve(roots.size());
+  auto root = roots.begin();
+  for (; root != roots.end() && tablets.size() < max_tablet_count; ++root) {
+    table.children.AppendTablets(table.root_ids[root->slot], tablet_ids);
+    tablets.resize(tablet_ids.size(), *root);
+  }
+  response.set_has_more(has_more || root != roots.end());
 
   absl::btree_map<int, uint32_t> listed_range_indexes;
   for (const TabletPosition& tablet : tablets) listed_range_indexes.try_emplace(tablet.range_index);
@@ -84,10 +104,6 @@ proto::GetLocationsResponse ListLocations(const Catalog& catalog, const ClusterV
     listed_index = response.ranges_size();
     *response.add_ranges() = table.info.ranges(range_index);
   }
-  std::vector<TabletId> tablet_ids(tablets.size());
-  std::ranges::transform(tablets, tablet_ids.begin(), [&](const TabletPosition& tablet) {
-    return table.tablet_ids[tablet.slot];
-  });
 
   PageBuilder builder(catalog, view, response);
   for (size_t index = 0; index < tablets.size(); ++index) {
@@ -97,6 +113,9 @@ proto::GetLocationsResponse ListLocations(const Catalog& catalog, const ClusterV
     }
     builder.AddTablet(tablet_ids[index], listed_range_indexes.at(tablets[index].range_index),
                       tablets[index].bucket);
+    if (const proto::TabletLineage* lineage = table.children.FindLineage(tablet_ids[index])) {
+      *response.add_lineages() = *lineage;
+    }
   }
   return response;
 }

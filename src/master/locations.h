@@ -5,6 +5,9 @@
 
 namespace nyala::master {
 
+// Fails if the client would take one child of a split tablet for its whole partition.
+absl::Status CheckSplitSupport(const Table& table, const proto::GetLocationsRequest& request);
+
 // Takes time in proportion to the number of results.
 proto::GetLocationsResponse ListLocations(const Catalog& catalog, const ClusterView& view,
                                           const Table& table,

@@ -3,10 +3,12 @@
 #include <optional>
 
 #include "base/check.h"
+#include "master/access/catalog_authorizer.h"
 #include "master/audit_log.h"
 #include "master/catalog/catalog_state_machine.h"
 #include "master/cluster_initializer.h"
 #include "master/command_router.h"
+#include "master/ddl/standby_tables.h"
 #include "master/leader.h"
 #include "master/metadata_service.h"
 #include "master/recovery/catalog_recovery.h"
@@ -50,6 +52,7 @@ class MasterServer final : public Master, public replication::HostDelegate {
         step_timer_(runtime.executor),
         host_(std::move(host)) {
     catalog_.SetObserver(view_);
+    rpc_server_->SetAuthorizer(authorizer_);
     RegisterLeaderMethods();
     RegisterCatalogRecovery(context_, *rpc_server_);
   }
@@ -64,6 +67,7 @@ class MasterServer final : public Master, public replication::HostDelegate {
 
   std::string GetAddress() const override { return rpc_server_->GetAddress(); }
   replication::Host& GetHost() override { return *host_; }
+  const rpc::Authorizer& GetAuthorizer() const override { return authorizer_; }
 
   bool ServePage(const HttpRequest& request, HttpResponder& respond) override {
     return status_service_.ServePage(request, respond);
@@ -90,8 +94,10 @@ class MasterServer final : public Master, public replication::HostDelegate {
         method, [this, handler](Request request, rpc::ServerCallPtr call) {
           UpdateLeader();
           if (!leader_) return context_.RedirectCall<Response>(*call);
+          absl::Status status = CheckRequestAccess(catalog_, *call, request);
+          if (!status.ok()) return call->RespondWithError(status);
           audit_log_.RecordRequest(request, *call);
-          const absl::Status status = leader_->upgrade_service.CheckRequest(request);
+          status = leader_->upgrade_service.CheckRequest(request);
           if (!status.ok()) return call->RespondWithError(status);
           handler(*leader_, std::move(request), std::move(call));
         });
@@ -107,6 +113,25 @@ class MasterServer final : public Master, public replication::HostDelegate {
         proto::METHOD_ALTER_TABLE, add_ddl_call);
     RegisterLeaderMethod<proto::DropTableRequest, proto::DropTableResponse>(
         proto::METHOD_DROP_TABLE, add_ddl_call);
+    RegisterLeaderMethod<proto::SplitTableRequest, proto::SplitTableResponse>(
+        proto::METHOD_SPLIT_TABLE, [](Leader& leader, auto request, rpc::ServerCallPtr call) {
+          leader.split_service.HandleSplitTable(std::move(request), std::move(call));
+        });
+    RegisterLeaderMethod<proto::PurgeTableRequest, proto::PurgeTableResponse>(
+        proto::METHOD_PURGE_TABLE,
+        [](Leader& leader, const auto& request, const rpc::ServerCallPtr& call) {
+          leader.purge_service.HandlePurgeTable(request, *call);
+        });
+    RegisterLeaderMethod<proto::ChangeAccessRequest, proto::ChangeAccessResponse>(
+        proto::METHOD_CHANGE_ACCESS,
+        [](Leader& leader, const auto& request, rpc::ServerCallPtr call) {
+          leader.access_service.HandleChangeAccess(request, std::move(call));
+        });
+    RegisterLeaderMethod<proto::ReportStandbyProgressRequest, proto::ReportStandbyProgressResponse>(
+        proto::METHOD_REPORT_STANDBY_PROGRESS,
+        [this](Leader&, auto request, rpc::ServerCallPtr call) {
+          HandleReportStandbyProgress(context_, std::move(request), *call);
+        });
     RegisterLeaderMethod<proto::GetClusterStatusRequest, proto::GetClusterStatusResponse>(
         proto::METHOD_GET_CLUSTER_STATUS, [](Leader& leader, const auto&, rpc::ServerCallPtr call) {
           leader.admin_service.HandleGetClusterStatus(std::move(call));
@@ -162,6 +187,8 @@ class MasterServer final : public Master, public replication::HostDelegate {
       runtime_.logger.LogInfo("Stopped leading the masters");
       context_.healthy_since_time.reset();
       leader_->ddl_service.RedirectCalls();
+      leader_->split_service.RedirectCalls();
+      leader_->access_service.RedirectCalls();
       leader_.reset();
     }
     if (!leader_ && term) {
@@ -219,6 +246,7 @@ class MasterServer final : public Master, public replication::HostDelegate {
   std::unique_ptr<rpc::RpcServer> rpc_server_;
   std::unique_ptr<rpc::RpcClient> rpc_client_;
   Catalog catalog_;
+  CatalogAuthorizer authorizer_{catalog_};
   ClusterView view_;
   CommandRouter command_router_;
   MasterContext context_;

@@ -8,6 +8,7 @@
 #include "base/http_message.h"
 #include "master/master_options.h"
 #include "replication/host.h"
+#include "rpc/authorizer.h"
 #include "runtime/runtime.h"
 
 namespace nyala::master {
@@ -25,6 +26,7 @@ class Master {
   virtual std::string GetAddress() const = 0;
 
   virtual replication::Host& GetHost() = 0;
+  virtual const rpc::Authorizer& GetAuthorizer() const = 0;
 
   // Returns false, and leaves `respond` as it is, if the path is not that of a status page.
   virtual bool ServePage(const HttpRequest& request, HttpResponder& respond) = 0;

@@ -47,8 +47,24 @@ struct MasterOptions {
   Duration degraded_drain_delay = 10min;
   // Replicas are rebalanced once no server has joined, returned or gone silent for this long.
   Duration replica_balance_delay = 10s;
+  // No leadership or replica moves for a server's load or bytes that are this close to the mean.
+  int64_t min_excess_load = 20'000;
+  int64_t min_excess_bytes = 64 * kMiB;
   // The number of replicas that rebalancing or a drain moves to or from one server at a time.
   uint32_t max_moves_per_server = 16;
+
+  // A tablet of a table with `auto_split` is split at this size.
+  uint64_t split_bytes = 4 * kGiB;
+  // It is split for its load only above this one, in microseconds per second. 0 is never.
+  int64_t split_load = 100'000;
+  // The time for which that load must last.
+  Duration split_delay = 3s;
+  // How long a split tablet answers retries after it has become redundant. It covers the lifetime
+  // of the tablet servers' retry records.
+  Duration split_parent_retention = 10min;
+  // From the choice of a purge's timestamp until the history up to it expires. Change streams and
+  // standby tables pass the timestamp meanwhile, also with the takeover of a replicator.
+  Duration purge_delay = 10s;
 
   uint64_t max_tablet_count = 2'000'000;
   // The number of tablets in one command, response or step of background work.

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+#include "master/access/access_service.h"
+#include "master/access/catalog_authorizer.h"
 #include "master/ddl/ddl_validation.h"
 #include "master/locations.h"
 #include "runtime/scheduler.h"
@@ -23,6 +26,11 @@ MetadataService::MetadataService(MasterContext& context, rpc::RpcServer& rpc_ser
       proto::METHOD_GET_LOCATIONS,
       [this](proto::GetLocationsRequest request, rpc::ServerCallPtr call) {
         HandleGetLocations(std::move(request), std::move(call));
+      });
+  rpc_server.RegisterMethod<proto::GetAccessPolicyRequest>(
+      proto::METHOD_GET_ACCESS_POLICY,
+      [this](const proto::GetAccessPolicyRequest& request, rpc::ServerCallPtr call) {
+        HandleGetAccessPolicy(request, std::move(call));
       });
 }
 
@@ -60,7 +68,7 @@ void MetadataService::AnswerAsLeader(Fence fence, rpc::ServerCallPtr call,
         SchedulingGroup::kLookup,
         [this, call = std::move(call), read_catalog = std::move(read_catalog)] {
           if (context_.runtime.clock.GetMonotonicTime() >= call->deadline()) return;
-          if (const auto response = read_catalog(); response.ok()) {
+          if (const auto response = read_catalog(*call); response.ok()) {
             call->Respond(*response);
           } else {
             call->RespondWithError(response.status());
@@ -74,45 +82,76 @@ void MetadataService::AnswerAsLeader(Fence fence, rpc::ServerCallPtr call,
   }
 }
 
+const Table* MetadataService::FindReadableTable(const rpc::ServerCall& call,
+                                                TableId table_id) const {
+  const Table* table = context_.catalog.FindVisibleTable(table_id);
+  return table != nullptr && CheckReadAccess(context_.catalog, call, *table).ok() ? table : nullptr;
+}
+
+void MetadataService::HandleGetAccessPolicy(const proto::GetAccessPolicyRequest& request,
+                                            rpc::ServerCallPtr call) {
+  using Response = proto::GetAccessPolicyResponse;
+  AnswerAsLeader<Response>(
+      Fence(), std::move(call),
+      [this, request](const rpc::ServerCall& caller) -> absl::StatusOr<Response> {
+        return DescribeAccessPolicy(context_.catalog, request, caller.user_name());
+      });
+}
+
 void MetadataService::HandleListTables(const proto::ListTablesRequest& request,
                                        rpc::ServerCallPtr call) {
   AnswerAsLeader<proto::ListTablesResponse>(
-      Fence(), std::move(call), [this, request]() -> absl::StatusOr<proto::ListTablesResponse> {
+      Fence(), std::move(call),
+      [this, request](const rpc::ServerCall& caller) -> absl::StatusOr<proto::ListTablesResponse> {
         proto::ListTablesResponse response;
         uint64_t byte_count = 0;
         for (const auto& [table_id, table] : context_.catalog.tables()) {
-          if (table_id.value() < request.first_table_id() || !table.IsVisible()) continue;
+          if (table_id.value() < request.first_table_id() || !table.IsVisible() ||
+              !CheckReadAccess(context_.catalog, caller, table).ok()) {
+            continue;
+          }
           if (request.page_bytes() != 0 && byte_count >= request.page_bytes()) {
             response.set_next_table_id(table_id.value());
             break;
           }
-          *response.add_tables() = table.info;
-          byte_count += table.info.ByteSizeLong();
+          proto::TableInfo& info = *response.add_tables();
+          if (request.needs_only_names()) {
+            info.set_name(table.info.name());
+          } else {
+            info = table.info;
+          }
+          byte_count += info.ByteSizeLong();
         }
         return response;
       });
 }
 
 void MetadataService::HandleGetTable(proto::GetTableRequest request, rpc::ServerCallPtr call) {
-  if (const Table* table = context_.catalog.FindVisibleTable(TableId(request.table_id()));
+  if (const Table* table = FindReadableTable(*call, TableId(request.table_id()));
       request.allow_stale() && context_.host.IsActive() && table != nullptr) {
     proto::GetTableResponse response;
     *response.mutable_table() = table->info;
+    response.set_feature_level(context_.catalog.feature_level());
     return call->Respond(response);
   }
   const Fence fence{request.fence_timestamp(), request.is_timestamp_from_user()};
   AnswerAsLeader<proto::GetTableResponse>(
       fence, std::move(call),
-      [this, request = std::move(request)]() -> absl::StatusOr<proto::GetTableResponse> {
+      [this, request = std::move(request)](
+          const rpc::ServerCall& caller) -> absl::StatusOr<proto::GetTableResponse> {
         const TableId table_id(request.table_id());
+        if (!table_id)
+          NYALA_RETURN_IF_ERROR(CheckReadAccess(context_.catalog, caller, request.name()));
         const Table* table = table_id ? context_.catalog.FindVisibleTable(table_id)
                                       : context_.catalog.FindVisibleTable(request.name());
         if (table == nullptr) {
           return table_id ? MakeTableNotFoundError(table_id)
                           : MakeTableNotFoundError(request.name());
         }
+        NYALA_RETURN_IF_ERROR(CheckReadAccess(context_.catalog, caller, *table));
         proto::GetTableResponse response;
         *response.mutable_table() = table->info;
+        response.set_feature_level(context_.catalog.feature_level());
         return response;
       });
 }
@@ -126,12 +165,14 @@ void MetadataService::HandleGetLocations(proto::GetLocationsRequest request,
                                                : request.max_tablet_count(),
                context_.options.max_location_page_size);
   if (request.allow_stale() && context_.host.IsActive() &&
-      context_.catalog.FindVisibleTable(table_id) != nullptr) {
+      FindReadableTable(*call, table_id) != nullptr) {
     if (ShedCall<proto::GetLocationsResponse>(*call)) return;
     context_.runtime.scheduler.Post(
         SchedulingGroup::kLookup,
         [this, table_id, limit, request = std::move(request), call = std::move(call)] {
           if (const Table* table = context_.catalog.FindVisibleTable(table_id)) {
+            const absl::Status status = CheckSplitSupport(*table, request);
+            if (!status.ok()) return call->RespondWithError(status);
             call->Respond(ListLocations(context_.catalog, context_.view, *table, request, limit,
                                         /*is_confirmed=*/false));
           } else {
@@ -143,10 +184,12 @@ void MetadataService::HandleGetLocations(proto::GetLocationsRequest request,
   const Fence fence{request.fence_timestamp()};
   AnswerAsLeader<proto::GetLocationsResponse>(
       fence, std::move(call),
-      [this, table_id, limit,
-       request = std::move(request)]() -> absl::StatusOr<proto::GetLocationsResponse> {
+      [this, table_id, limit, request = std::move(request)](
+          const rpc::ServerCall& caller) -> absl::StatusOr<proto::GetLocationsResponse> {
         const Table* table = context_.catalog.FindVisibleTable(table_id);
         if (table == nullptr) return MakeTableNotFoundError(table_id);
+        NYALA_RETURN_IF_ERROR(CheckReadAccess(context_.catalog, caller, *table));
+        NYALA_RETURN_IF_ERROR(CheckSplitSupport(*table, request));
         return ListLocations(context_.catalog, context_.view, *table, request, limit,
                              /*is_confirmed=*/true);
       });

@@ -28,6 +28,8 @@ class MetadataService {
   template <typename Response>
   bool ShedCall(rpc::ServerCall& call);
 
+  const Table* FindReadableTable(const rpc::ServerCall& call, TableId table_id) const;
+  void HandleGetAccessPolicy(const proto::GetAccessPolicyRequest& request, rpc::ServerCallPtr call);
   void HandleListTables(const proto::ListTablesRequest& request, rpc::ServerCallPtr call);
   void HandleGetTable(proto::GetTableRequest request, rpc::ServerCallPtr call);
   void HandleGetLocations(proto::GetLocationsRequest request, rpc::ServerCallPtr call);

@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "absl/strings/str_cat.h"
+#include "base/check.h"
+#include "schema/schema.h"
 
 namespace nyala::master {
 namespace {
@@ -159,22 +161,43 @@ void UpgradeService::WaitForSyncedLevels(Survey& survey) {
 }
 
 absl::Status UpgradeService::CheckRequest(const proto::CreateTableRequest& request) const {
+  // Rows that precede a new cluster's level would be stored without the features of that level.
+  NYALA_RETURN_IF_ERROR(CheckLevel(kInitialFeatureLevel, "tables"));
+  if (request.has_standby()) return CheckLevel(kRelease05FeatureLevel, "standby tables");
+  if (const auto schema = schema::Schema::Decode(request.schema());
+      schema.ok() && (*schema)->atomic_key_column_count() != 0) {
+    return CheckLevel(kRelease05FeatureLevel, "atomic_key_columns");
+  }
   return CheckRangeOptions(request.has_rolling_ranges() || HasBucketCounts(request.ranges()));
 }
 
 absl::Status UpgradeService::CheckRequest(const proto::AlterTableRequest& request) const {
+  if (request.has_is_read_only()) return CheckLevel(kRelease05FeatureLevel, "read-only tables");
+  if (request.auto_split()) return CheckLevel(kRelease05FeatureLevel, "tablet splits");
   return CheckRangeOptions(request.has_rolling_ranges() || HasBucketCounts(request.add_ranges()) ||
                            request.bucket_count() != 0 || request.history_retention_ms() != 0);
 }
 
+absl::Status UpgradeService::CheckRequest(const proto::SplitTableRequest& /*request*/) const {
+  return CheckLevel(kRelease05FeatureLevel, "tablet splits");
+}
+
+absl::Status UpgradeService::CheckRequest(const proto::PurgeTableRequest& /*request*/) const {
+  return CheckLevel(kRelease05FeatureLevel, "purges");
+}
+
+absl::Status UpgradeService::CheckRequest(const proto::ChangeAccessRequest& /*request*/) const {
+  return CheckLevel(kRelease05FeatureLevel, "grants and revocations");
+}
+
 absl::Status UpgradeService::CheckRangeOptions(bool are_used) const {
-  const FeatureLevel level = context_.catalog.feature_level();
-  if (!are_used || level >= kRangeOptionsFeatureLevel) return absl::OkStatus();
-  if (level == 0) return absl::UnavailableError("the cluster has no feature level yet");
-  return absl::FailedPreconditionError(absl::StrCat(
-      "rolling ranges, and changes of the bucket count or history retention, need feature level ",
-      kRangeOptionsFeatureLevel, ", but the cluster is at level ", level,
-      "; upgrade every server, and run `nyala cluster finalize-upgrade`"));
+  if (!are_used) return absl::OkStatus();
+  return CheckLevel(kRangeOptionsFeatureLevel,
+                    "rolling ranges, and changes of the bucket count or history retention,");
+}
+
+absl::Status UpgradeService::CheckLevel(FeatureLevel needed_level, const char* features) const {
+  return CheckClusterLevel(context_.catalog.feature_level(), needed_level, features);
 }
 
 }  // namespace nyala::master

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "master/master_context.h"
+#include "proto/purge.pb.h"
 #include "rpc/rpc_server.h"
 
 namespace nyala::master {
@@ -23,6 +24,9 @@ class UpgradeService {
   // Fails if `request` needs a level that the cluster has not reached.
   absl::Status CheckRequest(const proto::CreateTableRequest& request) const;
   absl::Status CheckRequest(const proto::AlterTableRequest& request) const;
+  absl::Status CheckRequest(const proto::SplitTableRequest& request) const;
+  absl::Status CheckRequest(const proto::PurgeTableRequest& request) const;
+  absl::Status CheckRequest(const proto::ChangeAccessRequest& request) const;
   static absl::Status CheckRequest(const google::protobuf::MessageLite& /*request*/) { return {}; }
 
  private:
@@ -56,6 +60,7 @@ class UpgradeService {
   void WaitForSyncedLevels(Survey& survey);
   LogIndex ProposeLevel(FeatureLevel level) const;
   absl::Status CheckRangeOptions(bool are_used) const;
+  absl::Status CheckLevel(FeatureLevel needed_level, const char* features) const;
 
   MasterContext& context_;
   bool has_proposed_first_level_ = false;

@@ -3,7 +3,6 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <functional>
 #include <string>
 
 #include "absl/container/inlined_vector.h"
@@ -102,14 +101,22 @@ struct Configuration {
 
   template <typename GetValue>
   uint64_t GetHalfValue(Role half, QuorumSize size, GetValue& get_value) const {
-    uint64_t values[kMaxMemberCount];
+    uint64_t values[kMaxMemberCount];  // Descending.
     size_t count = 0;
     for (size_t position = 0; position < members.size(); ++position) {
       const Role role = members[position].role;
-      if (role == Role::kVoter || role == half) values[count++] = get_value(position);
+      if (role != Role::kVoter && role != half) continue;
+      // An insertion without branches on the values, which are unpredictable.
+      uint64_t value = get_value(position);
+      for (size_t index = 0; index < count; ++index) {
+        const uint64_t other = values[index];
+        values[index] = std::max(other, value);
+        value = std::min(other, value);
+      }
+      values[count++] = value;
     }
+    if (count == 0) return 0;
     const size_t rank = size == kMajority ? count / 2 : std::min((count + 1) / 2, count - 1);
-    std::nth_element(values, values + rank, values + count, std::greater());
     return values[rank];
   }
 };

@@ -39,10 +39,17 @@ void Group::Handle(const ReplicaId& sender, const MissingReplicaNotice& notice) 
   progress->copy_round = RequestConfirmation(0);
 }
 
-bool Group::HasCopyInProgress() const {
-  return is_leader() && std::ranges::any_of(leader_->progress, [&](const Progress& progress) {
-           return progress.copy.PinsLog() && environment_.IsReachable(progress.id.server_id);
-         });
+// A copy includes the entry that added its member; see OrderCopy().
+std::optional<LogIndex> Group::FindFirstIndexPinnedByCopy() const {
+  if (!is_leader()) return std::nullopt;
+  std::optional<LogIndex> first_index;
+  for (const Progress& progress : leader_->progress) {
+    if (!progress.copy.PinsLog() || !environment_.IsReachable(progress.id.server_id)) continue;
+    const LogIndex index =
+        std::clamp(progress.id.added_index, log_.base_index() + 1, log_.last_index() + 1);
+    first_index = std::min(first_index.value_or(index), index);
+  }
+  return first_index;
 }
 
 ServerId Group::FindFailedVoter() const {

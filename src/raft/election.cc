@@ -1,5 +1,6 @@
 // Elections, with pre-vote (9.6). The members' order ranks the candidates, so votes rarely split.
 #include <algorithm>
+#include <utility>
 
 #include "raft/group.h"
 #include "raft/straggler_tracker.h"
@@ -57,6 +58,15 @@ void Group::ScheduleFirstElection(Duration delay) {
   deadline_ = environment_.GetTime() + delay + rank * stagger;
 }
 
+void Group::AnnounceCreation() {
+  // That prompts the members with a higher rank.
+  ScheduleRankedElection(environment_.GetOptions().election_stagger, ServerId());
+  const auto& members = GetActiveConfiguration().members;
+  for (size_t index = GetPosition(self_.server_id) + 1; index < members.size(); ++index) {
+    environment_.Send(members[index].id, MakeElectionPrompt());
+  }
+}
+
 void Group::ScheduleElectionRetry() {
   if (!CanCampaign()) return;
   const GroupOptions& options = environment_.GetOptions();
@@ -105,7 +115,7 @@ void Group::StartPreVote() {
 bool Group::AwaitsWitnessedVotes() const {
   constexpr uint8_t kMaxWaitingAttemptCount = 3;
   const Configuration& configuration = GetActiveConfiguration();
-  if (!election_.is_candidate || election_.expects_all_votes ||
+  if (!election_.is_candidate || election_.expects_all_votes || election_.has_rival ||
       !configuration.HasQuorum(MakeBitReader(election_.votes))) {
     return false;
   }
@@ -153,6 +163,17 @@ bool Group::HasDurableVotes(uint16_t excluded_voters) const {
              MakeBitReader(election_.witnessed_votes & ~excluded_voters)) != 0;
 }
 
+// Both candidates need a third voter, which may be the lost leader or lack its witnesses. So they
+// try again by rank, long before the election timeout.
+void Group::OnVoteSplit(const ReplicaId& rival) {
+  if (std::exchange(election_.has_rival, true)) return;
+  environment_.CountEvent("split_votes_total");
+  const int rank = GetPosition(self_.server_id) < GetPosition(rival.server_id) ? 1 : 2;
+  deadline_ = std::min(
+      deadline_, environment_.GetTime() + environment_.ScaleElectionTimeout(
+                                              rank * environment_.GetOptions().election_stagger));
+}
+
 void Group::Handle(const ReplicaId& sender, const VoteRequest& request) {
   if (sender.server_id == leader_id_) OnLeaderLost();
   if (leader_id_) {
@@ -161,6 +182,7 @@ void Group::Handle(const ReplicaId& sender, const VoteRequest& request) {
     if (progress != nullptr) progress->state = Progress::State::kProbeDue;
     return;
   }
+  if (!request.is_pre_vote && election_.is_candidate) OnVoteSplit(sender);
   if (request.is_pre_vote && AwaitsWitnessedVotes()) return;
   // A suspected leader has the longest log, but would stall again after ending this election.
   // If the election needs its vote, though, only the longer log can win.

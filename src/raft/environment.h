@@ -47,6 +47,9 @@ class Environment {
   virtual const GroupOptions& GetOptions() const = 0;
   virtual MonotonicTime GetTime() const = 0;
 
+  // Leaders tick when GetTime() plus this offset is a multiple of their interval.
+  virtual Duration GetTickOffset() const { return {}; }
+
   // Randomizes `mean`, and lengthens it while the disk is slow.
   virtual Duration ScaleElectionTimeout(Duration mean) = 0;
 
@@ -57,6 +60,9 @@ class Environment {
   // Every change, and every loss of messages, is reported through Group::OnServerUp() and
   // Group::OnServerDown().
   virtual bool IsReachable(ServerId server_id) const = 0;
+
+  // Whether a handover prefers other voters, because its link to the server may have been cut.
+  virtual bool MayMissHandover(ServerId /*server_id*/) const { return false; }
 
   // Whether the server, which may be this one, has announced that its disk is full.
   virtual bool IsDiskFull(ServerId /*server_id*/) const { return false; }

@@ -57,6 +57,10 @@ void Group::Receive(const ReplicaId& sender, Term term, const Message& message) 
   }
   if (term < hard_state_.term) {
     if (IsRequest(message)) environment_.Send(sender, TermNotice{});
+    // See AnnounceCreation().
+    if (!term && is_leader() && std::holds_alternative<ElectionPrompt>(message)) {
+      OnServerUp(sender.server_id);
+    }
     return;
   }
   if (term > hard_state_.term) AdoptTerm(term);
@@ -182,6 +186,10 @@ Entry Group::TakeNextCommittedEntry() {
   Entry& entry = log_.GetEntry(++applied_index_);
   applied_timestamp_ = entry.timestamp;
   if (entry.type == EntryType::kCommand) {
+    if (is_leader() && entry.payload.size() < leader_->retainable_bytes) {
+      leader_->retainable_bytes -= entry.payload.size();
+      return entry;
+    }
     SharedBuffer payload = std::exchange(entry.payload, {});
     Entry taken = entry;
     taken.payload = std::move(payload);
@@ -191,6 +199,19 @@ Entry Group::TakeNextCommittedEntry() {
   Entry taken = entry;
   if (taken.type == EntryType::kConfiguration) ApplyNextConfiguration();
   return taken;
+}
+
+void Group::RetainPayloads(uint64_t max_bytes) { leader_->retainable_bytes = max_bytes; }
+
+void Group::ReleasePayloads(LogIndex first_index) {
+  if (is_leader()) leader_->retainable_bytes = 0;
+  for (LogIndex index = std::max(first_index, log_.base_index() + 1); index <= applied_index_;
+       ++index) {
+    Entry& entry = log_.GetEntry(index);
+    if (entry.type != EntryType::kCommand) continue;
+    entry.payload = {};
+    entry.is_payload_released = true;
+  }
 }
 
 void Group::DropReplicatedEntries() {

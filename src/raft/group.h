@@ -6,6 +6,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstddef>
 #include <memory>
 #include <optional>
 #include <span>
@@ -71,6 +72,11 @@ class Group {
 
   SnapshotPosition GetAppliedPosition() const;
 
+  // The heap memory that most inputs of a leader access, for prefetching. Empty on a follower.
+  std::span<const std::byte> GetLeaderStateBytes() const {
+    return std::as_bytes(std::span(leader_.get(), is_leader() ? 1 : 0));
+  }
+
   // Inputs. CopyRequest is for the host, which also checks the recipient.
 
   void Receive(const ReplicaId& sender, Term term, const Message& message);
@@ -112,6 +118,10 @@ class Group {
   // that lets the first member win on a busy machine too.
   void ScheduleFirstElection(Duration delay);
 
+  // For a replica that a split has just created, and for whose election writes wait. The other
+  // members appear at about the same time, and their earlier messages to this one were lost.
+  void AnnounceCreation();
+
   // Sends what the inputs have made due.
   void Flush();
 
@@ -129,11 +139,19 @@ class Group {
   // Forgets the applied entries that every member has.
   void DropReplicatedEntries();
 
+  // The leader keeps up to `max_bytes` of the commands that it applies from now on, until
+  // ReleasePayloads() is called with the index after the present applied_index().
+  void RetainPayloads(uint64_t max_bytes);
+  void ReleasePayloads(LogIndex first_index);
+
   // Forgets the applied entries that are stored before `stored_offset`, needed or not.
   void DropEntriesStoredBefore(uint64_t stored_offset);
 
   // Whether this replica leads, and dropping entries now would waste a member's copy.
-  bool HasCopyInProgress() const;
+  bool HasCopyInProgress() const { return FindFirstIndexPinnedByCopy().has_value(); }
+
+  // No such copy needs an earlier entry. In [log().base_index() + 1, log().last_index() + 1].
+  std::optional<LogIndex> FindFirstIndexPinnedByCopy() const;
 
   // The server of a voter whose copy keeps failing. Zero if there is none, or on a follower.
   ServerId FindFailedVoter() const;
@@ -231,6 +249,7 @@ class Group {
   };
 
   struct LeaderState {
+    uint64_t retainable_bytes = 0;
     LogIndex term_start_index = 0;
     LogIndex ready_index = 0;  // That index, or the one before it.
     uint64_t started_round = 0;
@@ -257,6 +276,7 @@ class Group {
     bool is_pre_candidate = false;
     bool has_granted_vote = false;
     bool is_candidate = false;
+    bool has_rival = false;  // Another voter is a candidate in this term.
   };
 
   // group.cc
@@ -281,6 +301,7 @@ class Group {
   void StartPreVote();
   void SendPreVoteMessage(const ReplicaId& recipient, const Message& message);
   bool AwaitsWitnessedVotes() const;
+  void OnVoteSplit(const ReplicaId& rival);
   bool HasDurableVotes(uint16_t excluded_voters) const;
   void StartElection(bool expects_all_votes = false);
   void SendVote(const ReplicaId& candidate, const VoteRequest& request);

@@ -92,8 +92,9 @@ void Group::FlushLeader() {
   if (has_pending_work && deadline_ == kNoDeadline) {
     // Ticks fall on multiples of the interval, so that all groups share one wake-up and one frame.
     const Duration interval = environment_.GetOptions().leader_tick_interval;
-    const Duration earliest = environment_.GetTime().time_since_epoch() + interval / 2;
-    deadline_ = MonotonicTime((earliest / interval + 1) * interval);
+    const MonotonicTime earliest = environment_.GetTime() + interval / 2;
+    deadline_ = earliest + interval -
+                (earliest.time_since_epoch() + environment_.GetTickOffset()) % interval;
   }
 }
 
@@ -210,6 +211,8 @@ void Group::ResumeSending(ServerId server_id, LogIndex first_index,
   progress->is_deferred = false;
   if (!entries.empty() && GetDeferredIndex(server_id) == first_index) {
     SendAppend(*progress, entries);
+    // After a read of the log, the retained entries follow, or the next read is queued.
+    if (leader_->retainable_bytes != 0 || entries.front().is_payload_released) Replicate(*progress);
   }
 }
 

@@ -1,6 +1,7 @@
 // The part of a group's log that is held in memory.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -49,6 +50,12 @@ class Log {
   // Requires base_index() < first_index <= last_index() + 1.
   std::span<const Entry> GetEntriesFrom(LogIndex first_index) const {
     return std::span(entries_).subspan(GetPosition(first_index));
+  }
+
+  // The memory of the last entry, and of the slot that the next Append() fills. For prefetching.
+  std::span<const Entry> GetTailSlots() const {
+    const size_t begin = entries_.empty() ? 0 : entries_.size() - 1;
+    return {entries_.data() + begin, std::min(entries_.size() + 1, entries_.capacity()) - begin};
   }
 
   Entry& Append(Entry entry) { return entries_.emplace_back(std::move(entry)); }

@@ -178,20 +178,25 @@ bool Group::TransferLeadership(ServerId server_id) {
   return true;
 }
 
-// A voter in service is preferred, even if it must first catch up.
+// A voter in service is preferred, even if it must first catch up. So is one that answers in time,
+// since a TimeoutNow over a link that was just cut leaves the group without a leader.
 bool Group::HandOverLeadership() {
-  const bool has_voter_in_service =
-      std::ranges::any_of(leader_->progress, [&](const Progress& progress) {
-        const ServerId server_id = progress.id.server_id;
-        return progress.id != self_ && GetActiveConfiguration().IsVoter(progress.id) &&
-               !progress.avoids_leadership && !progress.copy.IsMissingEntries() &&
-               environment_.IsReachable(server_id) && !environment_.IsOutOfService(server_id) &&
-               !environment_.IsDiskFull(server_id) &&
-               !environment_.GetStragglerTracker().IsDegraded(server_id);
-      });
+  const auto get_rank = [&](ServerId server_id) {
+    return std::pair(environment_.IsOutOfService(server_id),
+                     environment_.MayMissHandover(server_id));
+  };
+  auto best_rank = std::pair(true, true);
+  for (const Progress& progress : leader_->progress) {
+    const ServerId server_id = progress.id.server_id;
+    if (progress.id != self_ && GetActiveConfiguration().IsVoter(progress.id) &&
+        !progress.avoids_leadership && !progress.copy.IsMissingEntries() &&
+        environment_.IsReachable(server_id) && !environment_.IsDiskFull(server_id) &&
+        !environment_.GetStragglerTracker().IsDegraded(server_id)) {
+      best_rank = std::min(best_rank, get_rank(server_id));
+    }
+  }
   return std::ranges::any_of(GetActiveConfiguration().members, [&](const Member& member) {
-    return !(has_voter_in_service && environment_.IsOutOfService(member.id.server_id)) &&
-           TransferLeadership(member.id.server_id);
+    return get_rank(member.id.server_id) <= best_rank && TransferLeadership(member.id.server_id);
   });
 }
 

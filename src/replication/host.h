@@ -11,10 +11,12 @@
 #include "proto/common.pb.h"
 #include "proto/health.pb.h"
 #include "replication/boot_validator.h"
+#include "replication/data_eraser.h"
 #include "replication/host_options.h"
 #include "replication/hybrid_clock.h"
 #include "replication/recovery_service.h"
 #include "replication/replica_registry.h"
+#include "replication/round_scheduler.h"
 #include "replication/state_machine.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
@@ -41,7 +43,9 @@ class Host : public ReplicaRegistry, public BootValidator, public RecoveryServic
   virtual BootId GetBootId() const = 0;
   virtual ClusterId GetClusterId() const = 0;  // Zero before JoinCluster().
   virtual HybridClock& GetHybridClock() = 0;
+  virtual RoundScheduler& GetRoundScheduler() = 0;
   virtual storage::ExtentStore& GetExtentStore() = 0;
+  virtual DataEraser& GetDataEraser() = 0;
   virtual const space::SpaceStatus& GetSpaceStatus() const = 0;
   virtual proto::ServerInfo GetServerInfo() = 0;
 
@@ -75,6 +79,8 @@ class Host : public ReplicaRegistry, public BootValidator, public RecoveryServic
 
   // Whether this server or one of its peers runs, but should not lead.
   virtual proto::Degradation GetDegradation(ServerId server_id) const = 0;
+
+  virtual size_t GetPeerCount() const = 0;
 
   // The least time between two frames to a peer. Zero unless small frames queue on their way.
   virtual Duration GetFrameInterval() const = 0;

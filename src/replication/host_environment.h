@@ -3,6 +3,7 @@
 
 #include "replication/host_options.h"
 #include "replication/hybrid_clock.h"
+#include "replication/round_scheduler.h"
 #include "replication/state_machine.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
@@ -20,6 +21,7 @@ struct HostEnvironment {
   std::unique_ptr<space::SpaceMonitor> space;  // `runtime` is its log runtime.
   HostDelegate* delegate = nullptr;            // Null before Host::Start().
   bool has_deferred_applies = false;  // See ReplicaSet::DeferApply(). Peers then get no credit.
+  RoundScheduler rounds{runtime, options.rounds};
 
   MonotonicTime GetTime() const { return runtime.clock.GetMonotonicTime(); }
 };

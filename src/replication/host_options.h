@@ -30,6 +30,16 @@ class HostObserver {
                                  const raft::Message& /*message*/) {}
 };
 
+// See RoundScheduler.
+struct RoundOptions {
+  Duration interval = 25ms;  // Zero turns rounds off.
+  // Between the steps of a round: sending the entries, syncing, acknowledging and answering.
+  Duration step_interval = 1500us;
+  // With fewer peers, or fewer deferrable writes to tablets, rounds would save little CPU time.
+  uint32_t min_peer_count = 8;
+  uint64_t min_writes_per_second = 500;
+};
+
 struct HostOptions {
   // Returns less than 2 if `byte_count` bytes of work are not worth waking another thread.
   uint32_t GetParallelThreadCount(uint64_t byte_count) const {
@@ -52,12 +62,16 @@ struct HostOptions {
   // maximum. A server with traffic sends its monitors three heartbeats in this time.
   Duration suspicion_timeout = 20ms;
   Duration max_suspicion_timeout = 1500ms;
+  // Tablets without traffic keep a suspect leader for this long, if there are at least this many.
+  Duration idle_election_delay = 40ms;
+  uint32_t min_postponed_election_count = 16;
   // A peer is down when a frame is overdue by this time, and by twice its suspicion timeout.
   Duration down_timeout = 300ms;
   // A log sync that takes longer counts as a hung disk, and the server stops acting as live.
   Duration disk_stall_timeout = 5s;
 
   uint64_t log_file_bytes = 16 * kMiB;
+  uint64_t max_log_prewrite_bytes = 256 * kKiB;  // See wal::LogOptions.
   // Checkpoints keep the log below this size and half of `max_log_bytes`, unless a follower lags.
   // It bounds the replay at a start, and the page cache that the log's recycled files occupy.
   uint64_t max_unflushed_log_bytes = 768 * kMiB;
@@ -87,6 +101,7 @@ struct HostOptions {
   uint64_t scrub_bytes_per_second = 2 * kMiB;
 
   raft::GroupOptions group;
+  RoundOptions rounds;
   space::SpaceOptions space;
   HostObserver* observer = nullptr;
 };

@@ -1,6 +1,8 @@
 // One replica of a Raft group, as its state machine and the role's services see it.
 #pragma once
 
+#include <vector>
+
 #include "absl/functional/any_invocable.h"
 #include "absl/status/statusor.h"
 #include "base/ids.h"
@@ -30,13 +32,18 @@ class Replica {
   // being deleted.
   using IndexCallback = absl::AnyInvocable<void(absl::StatusOr<LogIndex>)>;
 
+  // Gets null if the replica was deleted, or its state machine replaced.
+  using SnapshotCallback = absl::AnyInvocable<void(const Snapshot*)>;
+
   virtual ~Replica() = default;
 
   virtual TabletId GetTabletId() const = 0;
   virtual StateMachine& GetStateMachine() = 0;
 
-  // Starts to load the replica into the processor's cache.
+  // Start to load the replica, and then its group's heap memory, into the processor's cache. The
+  // second reads what the first loads.
   virtual void PrefetchState() const = 0;
+  virtual void PrefetchGroup() const = 0;
 
   // Whether this replica leads and has applied its entries of earlier terms. Every unapplied
   // command in its log is then one that it proposed in this term.
@@ -95,10 +102,22 @@ class Replica {
   // Takes a snapshot soon and records it in the log, which releases the previous snapshot's
   // extents. A state machine calls this to flush, and after a compaction.
   virtual void RequestCheckpoint() = 0;
+  // Likewise. `on_done` follows the checkpoint's record, and never runs inside this call.
+  virtual void RequestSnapshot(SnapshotCallback on_done) = 0;
+
+  // For a forced recovery: applies every entry of the log, committed or not. Requires that the
+  // group can never elect a leader again.
+  virtual void ForceCommit(IndexCallback on_done) = 0;
 
   // The state machine's stored data is damaged. The replica gives up leadership, is never the
   // source of a copy, and is restored from another replica.
   virtual void ReportCorruption(const absl::Status& cause) = 0;
+  // Whether it is corrupt because of a read, and not of a command that it does not know.
+  virtual bool HasFailedRead() const = 0;
+
+  // Returns this server, and then the other voters in election order. Gives Unavailable while a
+  // membership change is in progress. Requires IsReadyLeader().
+  virtual absl::StatusOr<std::vector<ServerId>> ListSettledVoters() const = 0;
 
   // See ReplaceReplicaRequest. Gives Unavailable unless IsReadyLeader(), and FailedPrecondition if
   // the replacement is stale or unsafe.
@@ -111,6 +130,9 @@ class Replica {
   // A client's request to the leader is overdue. The leader's server becomes suspect unless it
   // answers a probe within its timeout.
   virtual void ProbeLeader() = 0;
+
+  // A client's request needs the leader, so the replacement of a suspect one must not be postponed.
+  virtual void RecordRequest() = 0;
 
   // Gives ResourceExhausted if full disks leave no quorum for a command that adds data. Other
   // commands are logged from the reserve.

@@ -25,6 +25,17 @@ class ReplicaRegistry {
   virtual absl::Status CreateReplica(TabletId tablet_id, const proto::Configuration& configuration,
                                      Snapshot snapshot) = 0;
 
+  // Whether this server has a replica of a tablet that a split created at `creation_timestamp`, or
+  // may have deleted or lost one, in any boot.
+  virtual bool MayHaveHadChildReplica(TabletId tablet_id, Timestamp creation_timestamp) = 0;
+
+  // Creates a replica with an empty log and no vote, and starts an election. The extents of
+  // `snapshot` are durable, and no row in them is later than `creation_timestamp`. Requires that
+  // the tablet has no replica here.
+  virtual absl::Status CreateChildReplica(TabletId tablet_id,
+                                          const proto::Configuration& configuration,
+                                          Timestamp creation_timestamp, Snapshot snapshot) = 0;
+
   // Deletes the replica if the committed `configuration` is newer than the one that added it, and
   // leaves it out.
   virtual void DeleteExcludedReplica(TabletId tablet_id,

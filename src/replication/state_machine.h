@@ -91,6 +91,15 @@ class StateMachine {
   // After Replica::ReportCorruption(), all extents have passed their checksums.
   virtual void OnCorruptionCleared() {}
 
+  // The timestamp of the split that created the tablet, or zero.
+  virtual Timestamp GetCreationTimestamp() const { return 0; }
+
+  // Whether other tablets have replaced this one, whose problems then concern no operator.
+  virtual bool IsRetired() const { return false; }
+
+  // Asked on a ready leader.
+  virtual bool AllowsMembershipChanges() const { return true; }
+
   // For ReplicaStatus.data_bytes.
   virtual uint64_t GetDataBytes() const { return 0; }
 };
@@ -113,6 +122,9 @@ class HostDelegate {
       CommonStateRef state, const proto::RecoverReplicasRequest& /*request*/) {
     return state;
   }
+
+  // Called for the snapshot with which a forced recovery founds a group.
+  virtual void MarkSnapshotRecovered(Snapshot& /*snapshot*/) {}
 
   // State that all of the server's state machines share, such as writers' watermarks. The host
   // stores or ships the result of a call made after CreateSnapshot() along with every snapshot, and

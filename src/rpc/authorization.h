@@ -6,7 +6,9 @@
 
 namespace nyala::rpc {
 
-// The lowest role that may call `method`.
+// The lowest role that may call `method` without a grant. See Authorizer for the role kUser.
 PeerRole GetRequiredRole(proto::Method method);
+
+absl::Status MakeMissingRoleError(proto::Method method, PeerRole required_role, PeerRole role);
 
 }  // namespace nyala::rpc

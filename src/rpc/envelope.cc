@@ -10,6 +10,8 @@ namespace nyala::rpc {
 namespace {
 
 constexpr size_t kMaxHeaderBytes = 4 * kMaxVarintBytes + 3 * sizeof(uint64_t);
+// In the byte of the route: RequestHeader::user_name follows.
+constexpr uint8_t kUserNameFlag = 0x80;
 
 // A large frame starts its read buffer, so this padding aligns a response's attachment, and the
 // client can use column data in place.
@@ -38,7 +40,9 @@ std::string EncodeRequest(const RequestHeader& header,
   AppendFixed(output, header.cluster_id.value());
   AppendFixed(output, header.server_id.value());
   AppendFixed(output, header.caller_id);
-  AppendFixed(output, header.route);
+  AppendFixed(output, static_cast<uint8_t>(static_cast<uint8_t>(header.route) |
+                                           (header.user_name.empty() ? 0 : kUserNameFlag)));
+  if (!header.user_name.empty()) AppendLengthPrefixed(output, header.user_name);
   if (header.route == Route::kToRelay) AppendLengthPrefixed(output, header.target_address);
   AppendMessage(output, message, message_bytes);
   return output;
@@ -72,7 +76,9 @@ std::optional<RequestEnvelope> DecodeRequest(std::string_view body) {
   request.header.cluster_id = ClusterId(reader.ReadFixed<uint64_t>());
   request.header.server_id = ServerId(reader.ReadFixed<uint64_t>());
   request.header.caller_id = reader.ReadFixed<uint32_t>();
-  request.header.route = reader.ReadFixed<Route>();
+  const auto route_byte = reader.ReadFixed<uint8_t>();
+  request.header.route = static_cast<Route>(route_byte & ~kUserNameFlag);
+  if ((route_byte & kUserNameFlag) != 0) request.header.user_name = reader.ReadLengthPrefixed();
   if (request.header.route == Route::kToRelay) {
     request.header.target_address = reader.ReadLengthPrefixed();
   }

@@ -21,6 +21,8 @@ inline constexpr Duration kMaxCallTimeout = std::chrono::hours(24 * 365);
 
 // Starts the message with which a server refuses a request that names another server.
 inline constexpr std::string_view kOtherServerMessagePrefix = "the request names server ";
+// Is in the message with which a server refuses a method to the caller's role.
+inline constexpr std::string_view kMissingRoleMessageInfix = " needs a certificate with the role ";
 
 // The values are on the wire.
 enum class Route : uint8_t {
@@ -39,6 +41,9 @@ struct RequestHeader {
   Route route = Route::kDirect;
   // With kToRelay, from a caller with the role kNode. If empty, the relay looks up `server_id`.
   std::string_view target_address;
+  // From a caller with at least the role kAdmin. Unless empty, the request has only the privileges
+  // of this user. From feature level 4.
+  std::string_view user_name;
 };
 
 // The views point into the frame's body.

@@ -42,14 +42,16 @@ void ForwardRequest(RpcClient& client, std::string_view known_address, const Req
   if (!RpcServer::ParseRequest(request, message, *call)) return;
   const auto method = static_cast<proto::Method>(header.method);
   Lane lane = call->attachment().size() >= kMinBulkRequestBytes ? Lane::kBulk : Lane::kInteractive;
-  if (method == proto::METHOD_SCAN) lane = Lane::kBackground;
+  if (method == proto::METHOD_SCAN || method == proto::METHOD_READ_CHANGES)
+    lane = Lane::kBackground;
   CallOptions options{.address = address,
                       .cluster_id = header.cluster_id,
                       .server_id = header.server_id,
                       .timeout = header.timeout,
                       .lane = lane,
                       .route = Route::kFromRelay,
-                      .original_caller_id = header.caller_id};
+                      .original_caller_id = header.caller_id,
+                      .user_name = call->user_name().value_or("")};
   if (client.IsConnected(address, lane) || !client.IsConnected(address, Lane::kInteractive)) {
     return SendRequest(client, options, method, message, std::move(call));
   }

@@ -30,6 +30,31 @@ bool AreRangesValid(const proto::GetLocationsResponse& response) {
   return true;
 }
 
+// Returns false unless every lineage has a location, and those of each partition cover all keys.
+bool AttachLineages(const proto::GetLocationsResponse& response,
+                    std::vector<IndexedLocation>& locations) {
+  auto lineage = response.lineages().begin();
+  const IndexedLocation* left = nullptr;  // The previous location, if its partition continues.
+  for (IndexedLocation& location : locations) {
+    if (lineage == response.lineages().end()) break;
+    if (lineage->tablet_id() != location.tablet_id) {
+      if (left != nullptr) return false;
+      continue;
+    }
+    const bool is_adjacent =
+        left == nullptr
+            ? lineage->key_start().empty()
+            : left->range_index == location.range_index && left->bucket == location.bucket &&
+                  left->lineage->root_tablet_id() == lineage->root_tablet_id() &&
+                  left->lineage->key_end() == lineage->key_start();
+    const bool is_last = lineage->key_end().empty();
+    if (!is_adjacent || (!is_last && lineage->key_end() <= lineage->key_start())) return false;
+    location.lineage = &*lineage++;
+    left = is_last ? nullptr : &location;
+  }
+  return left == nullptr && lineage == response.lineages().end();
+}
+
 }  // namespace
 
 void AppendLocation(const IndexedLocation& previous, const IndexedLocation& location,
@@ -67,7 +92,9 @@ absl::StatusOr<std::vector<IndexedLocation>> DecodeLocations(
       reader.MarkFailed();
     }
   }
-  if (reader.ok() && AreRangesValid(response)) return locations;
+  if (reader.ok() && AreRangesValid(response) && AttachLineages(response, locations)) {
+    return locations;
+  }
   return absl::UnavailableError("a master's page of tablet locations is malformed");
 }
 
@@ -87,6 +114,7 @@ proto::TabletLocation ExpandLocation(const proto::GetLocationsResponse& response
   output.set_configuration_index(location.configuration_index);
   if (location.leader_index) output.set_leader_id(get_server_id(*location.leader_index));
   for (const uint32_t index : location.voter_indexes) output.add_voter_ids(get_server_id(index));
+  if (location.lineage != nullptr) *output.mutable_lineage() = *location.lineage;
   return output;
 }
 

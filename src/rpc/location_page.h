@@ -12,7 +12,7 @@
 
 namespace nyala::rpc {
 
-// A TabletLocation that refers to the `ranges` and `servers` of its response.
+// A TabletLocation that refers to the `ranges`, `servers` and `lineages` of its response.
 struct IndexedLocation {
   uint64_t tablet_id = 0;
   uint32_t range_index = 0;
@@ -21,13 +21,14 @@ struct IndexedLocation {
   uint64_t configuration_index = 0;
   std::optional<uint32_t> leader_index;  // One of `voter_indexes`.
   absl::InlinedVector<uint32_t, 4> voter_indexes;
+  const proto::TabletLineage* lineage = nullptr;  // Null for a root. Not part of the encoding.
 };
 
 // `previous` is empty for the first location. Buckets must not fall.
 void AppendLocation(const IndexedLocation& previous, const IndexedLocation& location,
                     std::string& output);
 
-// Every index and bucket of the result is valid.
+// Every index and bucket of the result is valid, and the tablets of a partition cover its keys.
 absl::StatusOr<std::vector<IndexedLocation>> DecodeLocations(
     const proto::GetLocationsResponse& response);
 

@@ -4,6 +4,7 @@
 
 #include "absl/strings/str_format.h"
 #include "base/coding.h"
+#include "proto/tserver_changes.pb.h"
 #include "proto/tserver_read.pb.h"
 #include "proto/tserver_scan.pb.h"
 #include "proto/tserver_write.pb.h"
@@ -67,7 +68,9 @@ absl::Status CheckRequestLimits(proto::Method method, std::string_view message) 
     });
   } else if (method == proto::METHOD_SCAN) {
     visit_field(message, proto::ScanRequest::kScansFieldNumber, count_tablet);
-  } else if (method == proto::METHOD_WRITE) {
+  } else if (method == proto::METHOD_READ_CHANGES) {
+    visit_field(message, proto::ReadChangesRequest::kReadsFieldNumber, count_tablet);
+  } else if (method == proto::METHOD_WRITE || method == proto::METHOD_WRITE_REPLICATED) {
     visit_field(message, proto::WriteRequest::kWritesFieldNumber, count_tablet);
   }
   if (!is_valid) return absl::InvalidArgumentError("malformed request");

@@ -19,6 +19,11 @@ void ReadError(uint64_t code, ByteReader& reader, RowError& error) {
   } else if (code == RowError::KEY_NOT_FOUND) {
     error.set_code(RowError::KEY_NOT_FOUND);
     error.set_message("no row has this primary key");
+  } else if (code == RowError::CONDITION_FAILED || code == RowError::IGNORED) {
+    error.set_code(static_cast<RowError::Code>(code));
+  } else if (code == RowError::GROUP_ERRORS) {
+    error.set_code(RowError::GROUP_ERRORS);
+    error.set_group_errors(std::string(reader.ReadLengthPrefixed()));
   } else if (const std::string_view message = reader.ReadLengthPrefixed(); message.empty()) {
     error.set_code(RowError::DEFERRED);
     error.set_message("batch too large; send this row again");
@@ -46,7 +51,9 @@ void RowErrorEncoder::AddError(uint32_t row_index, RowError::Code code, std::str
     }
   }
   AppendVarint(bytes_, row_index, code);
-  if (code == RowError::INVALID_VALUE) AppendLengthPrefixed(bytes_, message);
+  if (code == RowError::INVALID_VALUE || code == RowError::GROUP_ERRORS) {
+    AppendLengthPrefixed(bytes_, message);
+  }
   end_index_ = row_index + 1;
 }
 

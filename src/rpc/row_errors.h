@@ -18,7 +18,7 @@ class RowErrorEncoder {
   explicit RowErrorEncoder(bool encodes_runs) : encodes_runs_(encodes_runs) {}
 
   // `row_index` rises with each call. Only INVALID_VALUE has a `message`, which is not empty; the
-  // other codes imply theirs.
+  // other codes imply theirs. GROUP_ERRORS takes its `group_errors` there.
   void AddError(uint32_t row_index, proto::RowError::Code code, std::string_view message = {});
 
   // Excludes the last run.

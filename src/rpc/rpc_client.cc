@@ -18,6 +18,7 @@ namespace nyala::rpc {
 namespace {
 
 constexpr char kNeverSentPayloadKey[] = "nyala.rpc/never_sent";
+constexpr char kRefusedPayloadKey[] = "nyala.rpc/refused";
 // TCP, TLS and the first request take one round trip each, and one more is a margin.
 constexpr int kRoundTripsPerSilenceTimeout = 4;
 // A smaller frame that arrives in parts shows a lost packet rather than a slow link.
@@ -117,7 +118,8 @@ class FrameRpcClient final : public RpcClient {
   }
   Connection& GetConnection(const std::string& address, Lane lane);
   void HandleFrame(Connection& connection, FrameType type, const SharedBuffer& body);
-  void CloseConnection(Connection& connection, absl::StatusCode code, std::string_view reason);
+  void CloseConnection(Connection& connection, absl::StatusCode code, std::string_view reason,
+                       bool is_refused = false);
   void HandlePartialFrame(Connection& connection);
   void HandlePong(Connection& connection, std::string_view body);
   void RecordTransfer(Connection& connection, MonotonicTime start_time);
@@ -154,7 +156,7 @@ void FrameRpcClient::CallRaw(const CallOptions& options, proto::Method method,
   const std::string prefix = EncodeRequest(
       {call_id, static_cast<uint64_t>(method), timeout, options.cluster_id, options.server_id,
        options.route == Route::kFromRelay ? options.original_caller_id : caller_id_, options.route,
-       options.target_address},
+       options.target_address, options.user_name.empty() ? options_.user_name : options.user_name},
       request);
   if (absl::Status status = CheckBodySize(prefix, attachment); !status.ok()) {
     status.SetPayload(kNeverSentPayloadKey, absl::Cord());
@@ -205,7 +207,7 @@ FrameRpcClient::Connection& FrameRpcClient::GetConnection(const std::string& add
             CloseConnection(
                 *connection->shared_from_this(),
                 absl::IsUnauthenticated(status) ? status.code() : absl::StatusCode::kUnavailable,
-                {status.message().data(), status.message().size()});
+                {status.message().data(), status.message().size()}, IsConnectionRefused(status));
           },
       .on_partial_frame = [this, connection] { HandlePartialFrame(*connection); },
   });
@@ -323,9 +325,10 @@ MonotonicTime FrameRpcClient::ExtendDeadline(const Connection& connection, const
 }
 
 void FrameRpcClient::CloseConnection(Connection& connection, absl::StatusCode code,
-                                     std::string_view reason) {
+                                     std::string_view reason, bool is_refused) {
   absl::Status status(code, absl::StrFormat("%s: %s", connection.address, reason));
   if (!connection.frames->HasConnected()) status.SetPayload(kNeverSentPayloadKey, absl::Cord());
+  if (is_refused) status.SetPayload(kRefusedPayloadKey, absl::Cord());
   connection.frames.reset();
   connection.timer.Cancel();
   connections_.at(static_cast<size_t>(connection.lane)).erase(connection.address);
@@ -417,6 +420,10 @@ void FrameRpcClient::CheckConnection(Connection& connection, MonotonicTime sched
 
 bool WasNeverSent(const absl::Status& status) {
   return status.GetPayload(kNeverSentPayloadKey).has_value();
+}
+
+bool WasConnectionRefused(const absl::Status& status) {
+  return status.GetPayload(kRefusedPayloadKey).has_value();
 }
 
 std::unique_ptr<RpcClient> RpcClient::Create(const Runtime& runtime, RpcClientOptions options) {

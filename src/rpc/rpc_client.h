@@ -39,6 +39,7 @@ struct CallOptions {
   // `timeout` starts once the server has the request, and does not end while the connection
   // delivers responses that may precede this call's. A retry would only queue behind those bytes.
   bool excludes_transfer_time = false;
+  std::string user_name;  // See RequestHeader. If empty, that of RpcClientOptions applies.
 };
 
 template <typename Response>
@@ -58,11 +59,15 @@ struct RpcClientOptions {
   // A saturated link loses and delays the packets of all connections. So `silence_timeout` also
   // grows by the time for which a request or a response has been in transit, up to this bound.
   Duration max_transfer_delay{};
+  std::string user_name;  // See RequestHeader.
 };
 
 // Whether a call failed before it had a connection to the server that it names, so that it was not
 // executed.
 bool WasNeverSent(const absl::Status& status);
+
+// Whether a call failed because no process listens at the address.
+bool WasConnectionRefused(const absl::Status& status);
 
 // Used on the loop only. The requests of one loop iteration to one connection share a write.
 // Nothing is retried here. Destroying the client drops the callbacks of calls in progress.
@@ -75,7 +80,7 @@ class RpcClient {
   // `on_reply` takes absl::StatusOr<Reply<Response>>. It runs once per response, never inside this
   // call, and for the last time with `is_last` or an error. Unavailable (refused, reset, silent or
   // another server) and DeadlineExceeded leave open whether the request was executed.
-  // Unauthenticated means that a TLS certificate, or its role, was refused.
+  // Unauthenticated means that a TLS certificate, its role or its grants were refused.
   template <typename Response, typename OnReply>
   void Call(const CallOptions& options, proto::Method method,
             const google::protobuf::MessageLite& request, std::vector<SharedBuffer> attachment,

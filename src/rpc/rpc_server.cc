@@ -6,13 +6,17 @@
 #include "absl/container/btree_map.h"
 #include "absl/container/inlined_vector.h"
 #include "absl/strings/ascii.h"
+#include "absl/strings/escaping.h"
+#include "absl/strings/str_cat.h"
 #include "absl/strings/str_format.h"
 #include "absl/strings/strip.h"
 #include "base/check.h"
 #include "base/coding.h"
 #include "rpc/authorization.h"
+#include "rpc/authorizer.h"
 #include "rpc/envelope.h"
 #include "rpc/large_request_gate.h"
+#include "rpc/refusal_log.h"
 #include "rpc/request_limits.h"
 
 namespace nyala::rpc {
@@ -27,7 +31,7 @@ std::string GetMethodName(proto::Method method) {
 }
 
 struct RegisteredMethod {
-  RpcServer::RawHandler handler;
+  RawHandler handler;
   Histogram* durations = nullptr;  // Only for the methods that clients call.
 };
 
@@ -88,6 +92,7 @@ class FrameRpcServer final : public RpcServer {
 
   void SetPeerHandler(PeerHandler handler) override { peer_handler_ = std::move(handler); }
   void SetRelayHandler(RelayHandler handler) override { relay_handler_ = std::move(handler); }
+  void SetAuthorizer(Authorizer& authorizer) override { authorizer_ = &authorizer; }
   void SetRequestObserver(RequestObserver observer) override {
     request_observer_ = std::move(observer);
   }
@@ -119,6 +124,8 @@ class FrameRpcServer final : public RpcServer {
   void HandleRequest(const std::shared_ptr<Connection>& connection, const SharedBuffer& body);
   void HandlePeerHello(Connection& connection, SharedBuffer hello);
   absl::Status AdmitRequest(const Connection& connection, const RequestHeader& header) const;
+  absl::Status AdmitUser(const RequestHeader& header) const;
+  void RecordRefusal(const ServerCall& call, proto::Method method, const absl::Status& status);
   bool ShouldRelay(const RequestHeader& header) const {
     return header.route == Route::kToRelay && relay_handler_ &&
            (header.server_id != server_id_ || !header.target_address.empty());
@@ -142,6 +149,8 @@ class FrameRpcServer final : public RpcServer {
   PeerHandler peer_handler_;
   RelayHandler relay_handler_;
   RequestObserver request_observer_;
+  Authorizer* authorizer_ = nullptr;
+  RefusalLog refusal_log_{runtime_};
   // The only owners, apart from running callbacks.
   absl::btree_map<uint64_t, std::shared_ptr<Connection>> connections_;
   uint64_t next_connection_id_ = 1;
@@ -153,11 +162,11 @@ class FrameRpcServer final : public RpcServer {
 
 class FrameServerCall final : public ServerCall {
  public:
-  FrameServerCall(const Clock& clock, std::weak_ptr<Connection> connection,
+  FrameServerCall(const Clock& clock, const std::shared_ptr<Connection>& connection,
                   const RequestHeader& header, SharedBuffer attachment,
                   LargeRequestGate::ReservationRef reservation)
       : clock_(clock),
-        connection_(std::move(connection)),
+        connection_(connection),
         call_id_(header.call_id),
         caller_id_(header.caller_id),
         is_relayed_(header.route == Route::kFromRelay),
@@ -166,6 +175,12 @@ class FrameServerCall final : public ServerCall {
         attachment_(std::move(attachment)),
         reservation_(std::move(reservation)) {
     if (reservation_) LargeRequestGate::MarkReceived(*reservation_, deadline_);
+    if (const PeerIdentity& identity = connection->stream->GetPeerIdentity();
+        identity.role == PeerRole::kUser) {
+      user_name_ = identity.name;
+    } else if (!header.user_name.empty()) {
+      user_name_ = header.user_name;
+    }
   }
 
   ~FrameServerCall() override {
@@ -181,8 +196,15 @@ class FrameServerCall final : public ServerCall {
   std::string DescribeCaller() const override {
     const std::shared_ptr<Connection> connection = connection_.lock();
     if (!connection || !connection->frames) return "a closed connection";
-    return (is_relayed_ ? "the relay " : "") + connection->stream->DescribePeer();
+    std::string text = (is_relayed_ ? "the relay " : "") + connection->stream->DescribePeer();
+    if (user_name_ && connection->stream->GetPeerRole() != PeerRole::kUser) {
+      absl::StrAppend(&text, " for user \"",
+                      absl::Utf8SafeCEscape(user_name_->substr(0, kMaxLoggedNameBytes)), "\"");
+    }
+    return text;
   }
+
+  const std::optional<std::string>& user_name() const override { return user_name_; }
 
   uint32_t caller_id() const override { return caller_id_; }
   const SharedBuffer& attachment() const override { return attachment_; }
@@ -225,6 +247,8 @@ class FrameServerCall final : public ServerCall {
   }
 
  private:
+  static constexpr size_t kMaxLoggedNameBytes = 256;
+
   void ReportCompletion(const absl::Status& status) {
     if (std::exchange(is_complete_, true)) return;
     const CallOutcome outcome{*this, status, clock_.GetMonotonicTime() - start_time_,
@@ -252,6 +276,7 @@ class FrameServerCall final : public ServerCall {
   const uint64_t call_id_;
   const uint32_t caller_id_;
   const bool is_relayed_;
+  std::optional<std::string> user_name_;
   bool is_complete_ = false;
   const MonotonicTime start_time_;
   const MonotonicTime deadline_;
@@ -348,33 +373,31 @@ void FrameRpcServer::HandleRequest(const std::shared_ptr<Connection>& connection
       runtime_.clock, connection, header,
       request->attachment.empty() ? SharedBuffer() : body.Slice(request->attachment),
       std::move(connection->reservation));
-  if (const absl::Status status = AdmitRequest(*connection, header); !status.ok()) {
-    if (const auto method = static_cast<proto::Method>(header.method);
-        absl::IsUnauthenticated(status) && GetRequiredRole(method) == PeerRole::kAdmin) {
-      runtime_.logger.LogInfo("Audit: client %08x at %s: %s: refused: %s", header.caller_id,
-                              call->DescribeCaller(), GetMethodName(method), status.message());
-    }
-    call->RespondWithError(status);
-    return;
-  }
-  if (const absl::Status status =
-          CheckRequestLimits(static_cast<proto::Method>(header.method), request->message);
-      !status.ok()) {
+  const auto method = static_cast<proto::Method>(header.method);
+  absl::Status status = AdmitRequest(*connection, header);
+  if (status.ok() && call->user_name()) status = AdmitUser(header);
+  if (status.ok()) status = CheckRequestLimits(method, request->message);
+  if (!status.ok()) {
+    if (absl::IsUnauthenticated(status)) RecordRefusal(*call, method, status);
     return call->RespondWithError(status);
   }
   if (request_observer_) request_observer_(header);
   if (ShouldRelay(header)) {
     runtime_.metrics.CountEvent("rpc_relayed_requests_total");
-    if (const auto method = static_cast<proto::Method>(header.method);
-        GetRequiredRole(method) == PeerRole::kAdmin) {
+    if (GetRequiredRole(method) == PeerRole::kAdmin && method != proto::METHOD_WRITE_REPLICATED) {
       runtime_.logger.LogInfo("Audit: client %08x at %s: relaying %s", header.caller_id,
                               call->DescribeCaller(), GetMethodName(method));
     }
     return relay_handler_(header, request->message, std::move(call));
   }
-  RegisteredMethod& method = handlers_.at(header.method);
-  call->set_duration_histogram(method.durations);
-  method.handler(request->message, std::move(call));
+  RegisteredMethod& registered = handlers_.at(header.method);
+  call->set_duration_histogram(registered.durations);
+  if (!call->user_name()) return registered.handler(request->message, std::move(call));
+  call->AddCompletionCallback([this, method](const CallOutcome& outcome) {
+    if (absl::IsUnauthenticated(outcome.status))
+      RecordRefusal(outcome.call, method, outcome.status);
+  });
+  authorizer_->AuthorizeUserCall(method, request->message, std::move(call), registered.handler);
 }
 
 absl::Status FrameRpcServer::AdmitRequest(const Connection& connection,
@@ -396,17 +419,32 @@ absl::Status FrameRpcServer::AdmitRequest(const Connection& connection,
                         GetAddress(), header.method));
   }
   const auto method = static_cast<proto::Method>(header.method);
-  const PeerRole role = connection.frames->GetPeerRole();
-  const bool is_for_nodes = header.route == Route::kFromRelay || !header.target_address.empty();
-  const PeerRole required_role = is_for_nodes ? PeerRole::kNode : GetRequiredRole(method);
-  if (role < required_role) {
-    runtime_.metrics.CountEvent("rpc_unauthorized_requests_total");
-    // PermissionDenied would tell the client that the address belongs to another cluster.
-    return absl::UnauthenticatedError(
-        absl::StrFormat("%s needs a certificate with the role %s, but the caller's role is %s",
-                        proto::Method_Name(method), GetRoleName(required_role), GetRoleName(role)));
+  const PeerIdentity& identity = connection.stream->GetPeerIdentity();
+  if (authorizer_ != nullptr) NYALA_RETURN_IF_ERROR(authorizer_->CheckCertificate(identity));
+  PeerRole required_role = GetRequiredRole(method);
+  if (header.route == Route::kFromRelay || !header.target_address.empty()) {
+    required_role = PeerRole::kNode;
+  } else if (!header.user_name.empty()) {
+    required_role = PeerRole::kAdmin;
+  } else if (identity.role == PeerRole::kUser) {
+    required_role = PeerRole::kUser;
   }
-  return absl::OkStatus();
+  return identity.role < required_role ? MakeMissingRoleError(method, required_role, identity.role)
+                                       : absl::OkStatus();
+}
+
+void FrameRpcServer::RecordRefusal(const ServerCall& call, proto::Method method,
+                                   const absl::Status& status) {
+  refusal_log_.RecordRefusal(
+      absl::StrFormat("client %08x at %s", call.caller_id(), call.DescribeCaller()),
+      GetMethodName(method), status);
+}
+
+// A server of release 0.4.0 cannot decode a user name, and the first grant needs feature level 4.
+absl::Status FrameRpcServer::AdmitUser(const RequestHeader& header) const {
+  const AccessPolicy* policy = authorizer_ != nullptr ? authorizer_->FindPolicy() : nullptr;
+  if (policy != nullptr && (policy->version() != 0 || !ShouldRelay(header))) return {};
+  return absl::UnavailableError("the server has no access policy");
 }
 
 void FrameRpcServer::SendFrame(Connection& connection, FrameType type, std::string_view prefix,

@@ -4,6 +4,7 @@
 #include <google/protobuf/message_lite.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -48,6 +49,8 @@ class ServerCall {
   virtual MonotonicTime deadline() const = 0;
 
   virtual uint32_t caller_id() const = 0;
+  // Set if grants limit the call: the caller has the role kUser, or acts for such a user.
+  virtual const std::optional<std::string>& user_name() const = 0;
   // See Stream::DescribePeer(). For a relayed call, names the relay.
   virtual std::string DescribeCaller() const = 0;
 
@@ -71,6 +74,10 @@ class ServerCall {
 };
 
 using ServerCallPtr = std::unique_ptr<ServerCall>;
+
+using RawHandler = absl::AnyInvocable<void(std::string_view request, ServerCallPtr)>;
+
+class Authorizer;
 
 struct RpcServerOptions {
   // Bounds the incomplete requests and unsent responses of all connections together. Above it, the
@@ -100,7 +107,6 @@ struct RpcServerOptions {
 // Used on the loop only. Answers pings itself.
 class RpcServer {
  public:
-  using RawHandler = absl::AnyInvocable<void(std::string_view request, ServerCallPtr)>;
   using RelayHandler =
       absl::AnyInvocable<void(const RequestHeader&, std::string_view request, ServerCallPtr)>;
   using RequestObserver = absl::AnyInvocable<void(const RequestHeader&)>;
@@ -147,6 +153,9 @@ class RpcServer {
   // Takes the requests with Route::kToRelay for another server, once the caller's role has been
   // checked against their method.
   virtual void SetRelayHandler(RelayHandler handler) = 0;
+
+  // Without an authorizer, users are refused, and no certificate is revoked.
+  virtual void SetAuthorizer(Authorizer& authorizer) = 0;
 
   // Sees each admitted request before its handler does.
   virtual void SetRequestObserver(RequestObserver observer) = 0;

@@ -34,6 +34,12 @@ MonotonicTime AdaptiveRateLimiter::Reserve(uint64_t byte_count, MonotonicTime no
   return limiter_.Reserve(byte_count, now);
 }
 
+MonotonicTime AdaptiveRateLimiter::ReserveWithPriority(uint64_t byte_count, MonotonicTime now) {
+  if (now >= foreground_idle_time_) return now;
+  Reserve(byte_count, now);
+  return priority_limiter_.Reserve(byte_count, now);
+}
+
 void AdaptiveRateLimiter::RecordForegroundLatency(Duration latency, MonotonicTime now) {
   interference_.RecordLatency(latency);
   EndPeriodIfDue(now);
@@ -71,6 +77,7 @@ void AdaptiveRateLimiter::EndPeriodIfDue(MonotonicTime now) {
       std::max(bytes_per_second_, kMinBytesPerSecond + kGuaranteedBytesPerForegroundByte *
                                                            foreground_bytes_per_second_);
   limiter_.SetRate(static_cast<uint64_t>(bytes_per_second_));
+  priority_limiter_.SetRate(static_cast<uint64_t>(bytes_per_second_));
 }
 
 }  // namespace nyala

@@ -17,6 +17,9 @@ class AdaptiveRateLimiter {
   // Returns the time at which a transfer of `byte_count` bytes may start.
   MonotonicTime Reserve(uint64_t byte_count, MonotonicTime now);
 
+  // Likewise, but only transfers with priority delay this one. It delays all later ones.
+  MonotonicTime ReserveWithPriority(uint64_t byte_count, MonotonicTime now);
+
   void RecordForegroundLatency(Duration latency, MonotonicTime now);
 
   // The guaranteed rate is a multiple of the rate of these bytes. Without any, there is no limit.
@@ -31,6 +34,7 @@ class AdaptiveRateLimiter {
 
   double bytes_per_second_ = kInitialBytesPerSecond;
   ByteRateLimiter limiter_{kInitialBytesPerSecond};
+  ByteRateLimiter priority_limiter_{kInitialBytesPerSecond};
   InterferenceEstimator interference_;
   double foreground_bytes_per_second_ = 0;
   MonotonicTime foreground_idle_time_ = MonotonicTime::min();

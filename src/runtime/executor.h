@@ -20,8 +20,10 @@ using TimerId = StrongInteger<struct TimerIdTag>;
 enum class WorkQueue {
   kLog,         // Log writes and syncs. One thread, in submission order.
   kRead,        // Short reads that a request or a follower waits for.
+  kBulkRead,    // Lookups of many keys, at a lower CPU priority than the loop.
   kScan,        // Scans, at a lower CPU priority than the loop.
-  kBackground,  // Flushes, compactions and deletions, at a lower CPU priority.
+  kBackground,  // Compactions and deletions, at a lower CPU priority.
+  kFlush,       // Flushes, likewise.
   kCopy,        // The reads and writes of replica copies, likewise.
 };
 
@@ -63,6 +65,10 @@ class Executor {
   // A hint that a caller waits for the reply to a short request that this loop is sending. A mostly
   // idle loop may then poll briefly before it sleeps.
   virtual void ExpectReply() {}
+
+  // A hint that many events will arrive before `end_time`. Until then, a loop that has run out of
+  // work sleeps until `interval` after its last wake-up, so that they share the next one.
+  virtual void CoalesceWakeUps(Duration interval, MonotonicTime end_time) = 0;
 
   // The share of about the last 200 ms for which the loop had work.
   virtual double GetBusyPercent() const = 0;

@@ -36,6 +36,10 @@ class File {
   // Fills all of `target`. Gives OutOfRange if the file ends first, and DataLoss if it is damaged.
   virtual absl::Status Read(uint64_t offset, std::span<char> target) = 0;
 
+  // Fills `target` and returns true if the page cache has its bytes. Otherwise starts to load them,
+  // so that the device works on many ranges at once. A later Read() reports any error.
+  virtual bool ReadOrPrefetch(uint64_t /*offset*/, std::span<char> /*target*/) { return false; }
+
   // Writes the concatenation of `pieces`.
   virtual absl::Status Write(uint64_t offset, std::span<const std::string_view> pieces) = 0;
 
@@ -82,6 +86,9 @@ class FileSystem {
   virtual absl::Status Remove(const std::string& path) = 0;
 
   virtual absl::Status SyncDirectory(const std::string& path) = 0;
+
+  // How many files a cache may keep open, beside those that are in use.
+  virtual size_t GetMaxCachedFileCount() const { return 64; }
 
   // Of the file system that holds `path`.
   virtual absl::StatusOr<DiskSpace> GetDiskSpace(const std::string& path) = 0;

@@ -9,6 +9,8 @@
 #include "absl/functional/any_invocable.h"
 #include "absl/status/status.h"
 #include "absl/status/statusor.h"
+#include "absl/strings/escaping.h"
+#include "absl/strings/str_cat.h"
 #include "base/shared_buffer.h"
 
 namespace nyala {
@@ -34,13 +36,27 @@ class StreamHandler {
 
 inline bool IsConnectionRefused(const absl::Status& status) { return absl::IsNotFound(status); }
 
-// The role in a peer's certificate. Each role may do everything that the ones before it may.
-enum class PeerRole { kNone, kReader, kWriter, kAdmin, kNode };
+// The role in a peer's certificate. Each role may do everything that the ones before it may,
+// except that grants decide what a user may do.
+enum class PeerRole { kNone, kUser, kReader, kWriter, kAdmin, kNode };
 
-// Returns "none", "reader", "writer", "admin" or "node".
+// Returns "none", "user", "reader", "writer", "admin" or "node".
 inline const char* GetRoleName(PeerRole role) {
-  constexpr const char* kNames[] = {"none", "reader", "writer", "admin", "node"};
+  constexpr const char* kNames[] = {"none", "user", "reader", "writer", "admin", "node"};
   return kNames[static_cast<int>(role)];
+}
+
+// From a peer's certificate.
+struct PeerIdentity {
+  PeerRole role = PeerRole::kNone;
+  std::string name;
+  std::string serial_number;  // Lowercase hexadecimal, without leading zeros.
+};
+
+// Such as `(user "alice")`.
+inline std::string DescribeIdentity(const PeerIdentity& identity) {
+  return absl::StrCat("(", GetRoleName(identity.role), " \"", absl::Utf8SafeCEscape(identity.name),
+                      "\")");
 }
 
 // Used on the loop only. The destructor closes the connection, drops the write queue and
@@ -67,9 +83,13 @@ class Stream {
   virtual bool HasConnected() const { return true; }
 
   // Known once bytes have been read. Without TLS, every peer has the highest role.
-  virtual PeerRole GetPeerRole() const { return PeerRole::kNode; }
+  virtual const PeerIdentity& GetPeerIdentity() const {
+    static const PeerIdentity kUnauthenticatedPeer{.role = PeerRole::kNode};
+    return kUnauthenticatedPeer;
+  }
+  PeerRole GetPeerRole() const { return GetPeerIdentity().role; }
 
-  // For operators: the remote address, and the name and role in the peer's certificate.
+  // For operators: the remote address, and the peer's identity.
   virtual std::string DescribePeer() const { return "an unknown address"; }
 
   // True while the connection waits for the addresses of its host name.

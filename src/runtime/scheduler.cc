@@ -35,16 +35,26 @@ constexpr std::array<GroupOptions, 7> kGroupOptions = {{
     {"scrub", 1, WorkQueue::kScan, {.min = 0.001, .initial = 0.005, .max = 0.005}},
 }};
 
-// By PacedResource.
+// By PacedResource, up to kPeerLinks.
 constexpr std::array kRateMetricNames = {"scheduler_disk_read_bytes_per_second",
                                          "scheduler_disk_write_bytes_per_second",
                                          "scheduler_catch_up_bytes_per_second"};
+
+size_t GetRateIndex(PacedResource resource) {
+  return static_cast<size_t>(resource == PacedResource::kFlushWrites ? PacedResource::kDiskWrites
+                                                                     : resource);
+}
 
 // A slice is half as long as the foreground's work since the last one, within these bounds.
 constexpr Duration kMinSliceDuration = 1ms;
 constexpr Duration kMaxSliceDuration = 4ms;
 // A hung disk or a paused process lengthens one piece of work arbitrarily.
 constexpr Seconds kMaxWorkPause = 1s;
+
+// See DiskContention. The memory outlasts the pause between two waves of compactions.
+constexpr Duration kMinSlowSyncDuration = 20ms;
+constexpr Duration kSlowSyncMemory = 30s;
+constexpr Duration kActivityMemory = 1s;
 
 struct Work {
   Task work;
@@ -79,6 +89,7 @@ struct Group {
   // Work time beyond a worker limit below 1. Pauses reduce it.
   Seconds excess_work{};
   MonotonicTime excess_update_time;
+  MonotonicTime work_start_time = MonotonicTime::min();  // Of the latest work.
 };
 
 class GroupScheduler final : public Scheduler {
@@ -119,9 +130,11 @@ class GroupScheduler final : public Scheduler {
   MonotonicTime ReserveBytes(PacedResource resource, uint64_t byte_count) override {
     const std::lock_guard lock(rate_mutex_);
     AdaptiveRateLimiter& limiter = GetRateLimiter(resource);
-    metrics_.GetMetric(kRateMetricNames.at(static_cast<size_t>(resource)))
+    metrics_.GetMetric(kRateMetricNames.at(GetRateIndex(resource)))
         .Set(static_cast<int64_t>(limiter.bytes_per_second()));
-    return limiter.Reserve(byte_count, clock_.GetMonotonicTime());
+    const MonotonicTime now = clock_.GetMonotonicTime();
+    return resource == PacedResource::kFlushWrites ? limiter.ReserveWithPriority(byte_count, now)
+                                                   : limiter.Reserve(byte_count, now);
   }
 
   uint64_t GetBytesPerSecond(PacedResource resource) override {
@@ -140,11 +153,24 @@ class GroupScheduler final : public Scheduler {
     UpdateWorkerLimits();
     const std::lock_guard lock(rate_mutex_);
     const MonotonicTime now = clock_.GetMonotonicTime();
+    state_.sync_time = now;
+    if (latency >= kMinSlowSyncDuration) state_.slow_sync_time = now;
     for (AdaptiveRateLimiter& limiter : rate_limiters_) {
       limiter.RecordForegroundBytes(byte_count, now);
     }
     GetRateLimiter(PacedResource::kDiskReads).RecordForegroundLatency(latency, now);
     GetRateLimiter(PacedResource::kDiskWrites).RecordForegroundLatency(latency, now);
+  }
+
+  DiskContention GetDiskContention() const override {
+    const MonotonicTime now = clock_.GetMonotonicTime();
+    if (now >= state_.sync_time + kActivityMemory ||
+        now >= state_.slow_sync_time + kSlowSyncMemory) {
+      return DiskContention::kNone;
+    }
+    const Group& repair = state_.groups[static_cast<size_t>(SchedulingGroup::kRepair)];
+    return now < repair.work_start_time + kActivityMemory ? DiskContention::kSlowSyncsAndCopies
+                                                          : DiskContention::kSlowSyncs;
   }
 
   void RecordPeerRoundTrip(Duration latency) override {
@@ -172,12 +198,14 @@ class GroupScheduler final : public Scheduler {
     MonotonicTime slice_end_time;
     Duration virtual_time{};  // Of the group that ran last.
     MonotonicTime period_start_time;
+    MonotonicTime sync_time = MonotonicTime::min();
+    MonotonicTime slow_sync_time = MonotonicTime::min();
   };
 
   Group& GetGroup(SchedulingGroup group_id) { return state_.groups[static_cast<size_t>(group_id)]; }
 
   AdaptiveRateLimiter& GetRateLimiter(PacedResource resource) {
-    return rate_limiters_.at(static_cast<size_t>(resource));
+    return rate_limiters_.at(GetRateIndex(resource));
   }
 
   Metric& GetMetric(const char* name, const Group& group) {
@@ -256,6 +284,7 @@ class GroupScheduler final : public Scheduler {
   void StartWork(Group& group) {
     Work work = std::move(group.queued_work.front());
     group.queued_work.pop_front();
+    group.work_start_time = clock_.GetMonotonicTime();
     group.peak_running_count = std::max(group.peak_running_count, ++group.running_count);
     ComputeOnWorker(
         executor_, group.options.work_queue,

@@ -22,7 +22,18 @@ enum class SchedulingGroup {
 };
 
 // What the background work of all groups, and flushes, use at a paced byte rate.
-enum class PacedResource { kDiskReads, kDiskWrites, kPeerLinks };
+enum class PacedResource {
+  kDiskReads,
+  kDiskWrites,
+  kPeerLinks,
+  kFlushWrites,  // Count against the rate of kDiskWrites, but wait only for each other.
+};
+
+enum class DiskContention {
+  kNone,
+  kSlowSyncs,           // The log is being written, and one of its recent syncs was slow.
+  kSlowSyncsAndCopies,  // SchedulingGroup::kRepair is using workers too.
+};
 
 // Each group has a guaranteed share of the loop and of the workers, and so of CPU and disk. It gets
 // more for as long as that does not delay the foreground. Used on the loop, except where noted.
@@ -67,6 +78,8 @@ class Scheduler {
   // The worker limits and the disk's rates follow this latency. Measured on the loop, it includes
   // the queues of the disk, of the CPUs and of the loop itself.
   virtual void RecordLogSync(Duration latency, uint64_t byte_count) = 0;
+
+  virtual DiskContention GetDiskContention() const = 0;
 
   // The rate of PacedResource::kPeerLinks follows this latency.
   virtual void RecordPeerRoundTrip(Duration latency) = 0;

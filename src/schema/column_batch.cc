@@ -269,6 +269,16 @@ Cell ColumnData::GetCell(size_t row_index) const {
   return Cell::FromBytes(values.substr(start, end - start));
 }
 
+ColumnBatch ColumnBatch::MakeEmpty(std::span<const TypeKind> types) {
+  ColumnBatch batch;
+  batch.buffer_ = SharedBuffer(std::string(kBufferAlignment, '\0'));
+  for (const TypeKind kind : types) {
+    ColumnData& column = batch.columns_.emplace_back(ColumnData{.kind = kind});
+    if (GetFixedWidth(kind) == 0) column.offsets = batch.buffer_.view().substr(0, sizeof(int32_t));
+  }
+  return batch;
+}
+
 absl::StatusOr<ColumnBatch> ColumnBatch::Decode(SharedBuffer bytes,
                                                 std::span<const TypeKind> types) {
   ColumnBatch batch;

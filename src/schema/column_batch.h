@@ -164,6 +164,8 @@ class ColumnBatch {
   // compressed or not aligned to kBufferAlignment.
   static absl::StatusOr<ColumnBatch> Decode(SharedBuffer bytes, std::span<const TypeKind> types);
 
+  static ColumnBatch MakeEmpty(std::span<const TypeKind> types);
+
   size_t row_count() const { return row_count_; }
   const std::vector<ColumnData>& columns() const { return columns_; }
   const SharedBuffer& buffer() const { return buffer_; }  // Holds every column's buffers.

@@ -111,6 +111,17 @@ bool SplitKey(const Schema& schema, std::string_view key, KeyParts& parts) {
   return key.empty();
 }
 
+std::string_view GetAtomicKeyPrefix(const Schema& schema, std::string_view key) {
+  size_t prefix_size = 0;
+  for (size_t position = 0; position < schema.atomic_key_column_count(); ++position) {
+    const TypeKind kind = schema.column(schema.key_column_indexes()[position]).type.kind;
+    const size_t part_size = GetKeyPartSize(kind, key.substr(prefix_size));
+    if (part_size == 0) return key;
+    prefix_size += part_size;
+  }
+  return prefix_size == 0 ? key : key.substr(0, prefix_size);
+}
+
 std::string_view DecodeKeyPart(TypeKind kind, std::string_view part, std::string& scratch) {
   if (GetFixedWidth(kind) != 0) {
     if (scratch.size() != part.size()) scratch.resize(part.size());

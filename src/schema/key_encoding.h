@@ -42,6 +42,10 @@ absl::StatusOr<std::string> EncodeKey(const Schema& schema, std::span<const Valu
 using KeyParts = std::array<std::string_view, kMaxKeyColumnCount>;
 bool SplitKey(const Schema& schema, std::string_view key, KeyParts& parts);
 
+// Returns the parts of the atomic key columns at the start of `key`. Returns all of `key` if the
+// table has none, or if `key` ends before them. No bound of a tablet is longer than its own prefix.
+std::string_view GetAtomicKeyPrefix(const Schema& schema, std::string_view key);
+
 // Returns the cell bytes of a part that SplitKey() found. They lie in `part` or in `scratch`.
 std::string_view DecodeKeyPart(TypeKind kind, std::string_view part, std::string& scratch);
 

@@ -34,6 +34,11 @@ absl::Status ValidateKeyPositions(const Schema& schema, const std::vector<uint32
     if (position >= schema.key_column_indexes().size()) {
       return absl::InvalidArgumentError(absl::StrCat("the primary key has no column ", position));
     }
+    if (schema.atomic_key_column_count() != 0 && position >= schema.atomic_key_column_count()) {
+      return MakeColumnError(schema.column(schema.key_column_indexes()[position]),
+                             "a hash or range column must be one of the atomic_key_columns, or the "
+                             "rows of an atomic write could be in different tablets");
+    }
     if (!seen_positions.insert(position).second) {
       return MakeColumnError(schema.column(schema.key_column_indexes()[position]),
                              "the column is listed twice among the hash or range columns");

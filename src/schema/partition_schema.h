@@ -38,6 +38,7 @@ class PartitionSchema {
   absl::StatusOr<PartitionSchema> WithBucketCount(uint32_t bucket_count) const;
 
   uint32_t bucket_count() const { return bucket_count_; }  // At least 1.
+  bool has_hash_columns() const { return !hash_positions_.empty(); }
   std::vector<uint32_t> GetHashColumnIndexes(const Schema& schema) const;
   std::vector<uint32_t> GetRangeColumnIndexes(const Schema& schema) const;
 

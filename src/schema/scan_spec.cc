@@ -9,6 +9,7 @@ namespace {
 constexpr uint8_t kFormatVersion = 1;
 constexpr uint8_t kChangeScanFormatVersion = 2;
 constexpr uint8_t kDeletionScanFormatVersion = 3;
+constexpr uint8_t kStartStateScanFormatVersion = 4;
 constexpr size_t kMaxPredicateCount = 10'000;
 constexpr size_t kMaxOperandCount = 1'000'000;  // In all predicates together.
 // A page holds a copy for each, and at least one block of rows.
@@ -22,8 +23,11 @@ absl::Status MakeLimitError() {
 
 ScanSpec ReadHeader(ByteReader& reader) {
   const uint64_t format_version = reader.ReadVarint();
-  if (format_version == kChangeScanFormatVersion) {
-    return {.change_start = reader.ReadFixed<Timestamp>()};
+  if (format_version == kChangeScanFormatVersion ||
+      format_version == kStartStateScanFormatVersion) {
+    const auto start = reader.ReadFixed<Timestamp>();
+    return {.change_start = start,
+            .returns_start_states = start != 0 && format_version == kStartStateScanFormatVersion};
   }
   if (format_version == kDeletionScanFormatVersion) {
     return {.deletion_start = reader.ReadFixed<Timestamp>()};
@@ -35,8 +39,9 @@ ScanSpec ReadHeader(ByteReader& reader) {
 void AppendHeader(const ScanSpec& spec, std::string& bytes) {
   const Timestamp start = spec.change_start != 0 ? spec.change_start : spec.deletion_start;
   if (start == 0) return AppendVarint(bytes, kFormatVersion);
-  AppendVarint(bytes,
-               spec.change_start != 0 ? kChangeScanFormatVersion : kDeletionScanFormatVersion);
+  const uint8_t change_version =
+      spec.returns_start_states ? kStartStateScanFormatVersion : kChangeScanFormatVersion;
+  AppendVarint(bytes, spec.change_start != 0 ? change_version : kDeletionScanFormatVersion);
   AppendFixed(bytes, start);
 }
 

@@ -17,6 +17,7 @@ struct ScanSpec {
   // Unless it is zero, the scan returns the last state of each key that changed after it, and one
   // more bool column, which is true for a deleted row. Such a scan has no predicates and no order.
   Timestamp change_start = 0;
+  bool returns_start_states = false;  // Those of the same keys at `change_start`.
   Timestamp deletion_start = 0;     // Unless it is zero, see ScanOptions::deletion_start_timestamp.
   uint64_t max_page_row_count = 0;  // Of an ordered scan. Zero is no limit.
 

@@ -5,15 +5,18 @@
 #include <set>
 
 #include "absl/strings/str_cat.h"
+#include "absl/strings/str_join.h"
 #include "base/check.h"
 
 namespace nyala::schema {
 namespace {
 
 constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t kReadOnlyFormatVersion = 2;  // Has the same fields.
 constexpr uint8_t kNullableFlag = 1;
 constexpr uint8_t kDefaultFlag = 2;
 constexpr uint8_t kVersionFlag = 4;
+constexpr uint8_t kAtomicKeyFlag = 8;
 
 uint32_t ReadUint32(ByteReader& reader) {
   const uint64_t value = reader.ReadVarint();
@@ -78,7 +81,8 @@ void AppendColumn(std::string& output, const Column& column) {
   AppendLengthPrefixed(output, column.type.time_zone);
   AppendFixed<uint8_t>(output, (column.is_nullable ? kNullableFlag : 0) |
                                    (column.default_bytes ? kDefaultFlag : 0) |
-                                   (column.is_version ? kVersionFlag : 0));
+                                   (column.is_version ? kVersionFlag : 0) |
+                                   (column.is_atomic_key ? kAtomicKeyFlag : 0));
   if (column.default_bytes) AppendLengthPrefixed(output, *column.default_bytes);
 }
 
@@ -93,6 +97,7 @@ Column ReadColumn(ByteReader& reader) {
   const auto flags = reader.ReadFixed<uint8_t>();
   column.is_nullable = (flags & kNullableFlag) != 0;
   column.is_version = (flags & kVersionFlag) != 0;
+  column.is_atomic_key = (flags & kAtomicKeyFlag) != 0;
   if ((flags & kDefaultFlag) != 0) column.default_bytes = reader.ReadLengthPrefixed();
   return column;
 }
@@ -112,12 +117,19 @@ absl::Status ValidateColumnCell(const Column& column, Cell cell) {
 
 absl::StatusOr<SchemaRef> Schema::Create(std::vector<Column> columns,
                                          const std::vector<std::string>& primary_key,
-                                         const std::string& version_column) {
+                                         const std::string& version_column,
+                                         const std::vector<std::string>& atomic_key_columns) {
+  if (std::ranges::mismatch(atomic_key_columns, primary_key).in1 != atomic_key_columns.end()) {
+    return absl::InvalidArgumentError(absl::StrCat(
+        "atomic_key_columns (", absl::StrJoin(atomic_key_columns, ", "),
+        ") must be the first columns of the primary key (", absl::StrJoin(primary_key, ", "), ")"));
+  }
   ColumnId next_column_id = 1;
   for (Column& column : columns) {
     column.id = next_column_id++;
     column.is_version = !version_column.empty() && column.name == version_column;
     column.is_nullable &= !column.is_version;
+    column.is_atomic_key = std::ranges::count(atomic_key_columns, column.name) != 0;
   }
   if (!version_column.empty() && std::ranges::none_of(columns, &Column::is_version)) {
     return absl::InvalidArgumentError(
@@ -138,7 +150,8 @@ absl::StatusOr<SchemaRef> Schema::Create(std::vector<Column> columns,
 
 absl::StatusOr<SchemaRef> Schema::CreateVersion(SchemaVersion version, ColumnId next_column_id,
                                                 std::vector<Column> columns,
-                                                const std::vector<ColumnId>& key_column_ids) {
+                                                const std::vector<ColumnId>& key_column_ids,
+                                                bool is_read_only) {
   if (version == 0) return absl::InvalidArgumentError("a schema version must be positive");
   NYALA_RETURN_IF_ERROR(ValidateColumns(columns, next_column_id));
   if (key_column_ids.empty() || key_column_ids.size() > kMaxKeyColumnCount) {
@@ -147,6 +160,7 @@ absl::StatusOr<SchemaRef> Schema::CreateVersion(SchemaVersion version, ColumnId 
   }
   Schema schema;
   schema.version_ = version;
+  schema.is_read_only_ = is_read_only;
   schema.next_column_id_ = next_column_id;
   schema.columns_ = std::move(columns);
   schema.slots_.resize(schema.columns_.size());
@@ -161,10 +175,17 @@ absl::StatusOr<SchemaRef> Schema::CreateVersion(SchemaVersion version, ColumnId 
     slot.position = static_cast<uint16_t>(schema.key_column_indexes_.size());
     schema.key_column_indexes_.push_back(static_cast<uint32_t>(*index));
   }
+  schema.atomic_key_column_count_ =
+      std::ranges::count(schema.columns_, true, &Column::is_atomic_key);
   for (uint32_t index = 0; index < schema.columns_.size(); ++index) {
     const Column& column = schema.columns_[index];
+    const ColumnSlot& slot = schema.slots_[index];
+    if (column.is_atomic_key &&
+        (!slot.is_key || slot.position >= schema.atomic_key_column_count_)) {
+      return MakeColumnError(column, "the atomic key columns must be a prefix of the primary key");
+    }
     if (!column.is_version) continue;
-    if (schema.version_column_index_ || schema.slots_[index].is_key || column.is_nullable ||
+    if (schema.version_column_index_ || slot.is_key || column.is_nullable ||
         IsFloatingPoint(column.type.kind)) {
       return MakeColumnError(column,
                              "a table has one version column, which is outside the primary key and "
@@ -174,7 +195,8 @@ absl::StatusOr<SchemaRef> Schema::CreateVersion(SchemaVersion version, ColumnId 
   }
   schema.ComputeLayout();
 
-  AppendVarint(schema.encoded_, kFormatVersion, version, next_column_id, schema.columns_.size());
+  AppendVarint(schema.encoded_, is_read_only ? kReadOnlyFormatVersion : kFormatVersion, version,
+               next_column_id, schema.columns_.size());
   for (const Column& column : schema.columns_) AppendColumn(schema.encoded_, column);
   AppendVarint(schema.encoded_, key_column_ids.size());
   for (const ColumnId id : key_column_ids) AppendVarint(schema.encoded_, id);
@@ -183,7 +205,8 @@ absl::StatusOr<SchemaRef> Schema::CreateVersion(SchemaVersion version, ColumnId 
 
 absl::StatusOr<SchemaRef> Schema::Decode(std::string_view bytes) {
   ByteReader reader(bytes);
-  if (const uint64_t format = reader.ReadVarint(); format != kFormatVersion) {
+  const uint64_t format = reader.ReadVarint();
+  if (format != kFormatVersion && format != kReadOnlyFormatVersion) {
     return absl::InvalidArgumentError(absl::StrCat("unknown schema format version ", format));
   }
   const SchemaVersion version = ReadUint32(reader);
@@ -193,7 +216,16 @@ absl::StatusOr<SchemaRef> Schema::Decode(std::string_view bytes) {
   std::vector<ColumnId> key_column_ids(std::min(reader.ReadCount(), kMaxKeyColumnCount + 1));
   for (ColumnId& id : key_column_ids) id = ReadUint32(reader);
   if (!reader.ok() || !reader.empty()) return absl::InvalidArgumentError("malformed schema");
-  return CreateVersion(version, next_column_id, std::move(columns), key_column_ids);
+  return CreateVersion(version, next_column_id, std::move(columns), key_column_ids,
+                       format == kReadOnlyFormatVersion);
+}
+
+std::vector<std::string> Schema::ListAtomicKeyColumnNames() const {
+  std::vector<std::string> names(atomic_key_column_count_);
+  for (size_t position = 0; position < names.size(); ++position) {
+    names[position] = columns_[key_column_indexes_[position]].name;
+  }
+  return names;
 }
 
 std::optional<size_t> Schema::FindColumnByName(std::string_view name) const {

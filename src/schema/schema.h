@@ -32,7 +32,8 @@ struct Column {
   bool is_nullable = true;
   std::optional<std::string> default_bytes;  // From EncodeCell().
   ColumnId id = 0;                           // Assigned by Schema.
-  bool is_version = false;  // Set by Schema::Create(). See Schema::version_column_index().
+  bool is_version = false;     // Set by Schema::Create(). See Schema::version_column_index().
+  bool is_atomic_key = false;  // Likewise. See Schema::atomic_key_column_count().
 
   // The default; otherwise null if the column is nullable; otherwise absent.
   Cell GetDefaultCell() const {
@@ -71,18 +72,23 @@ class Schema {
   // has no default, and is not floating-point.
   static absl::StatusOr<SchemaRef> Create(std::vector<Column> columns,
                                           const std::vector<std::string>& primary_key,
-                                          const std::string& version_column = "");
+                                          const std::string& version_column = "",
+                                          const std::vector<std::string>& atomic_key_columns = {});
 
   // Validates columns whose IDs are already assigned.
   static absl::StatusOr<SchemaRef> CreateVersion(SchemaVersion version, ColumnId next_column_id,
                                                  std::vector<Column> columns,
-                                                 const std::vector<ColumnId>& key_column_ids);
+                                                 const std::vector<ColumnId>& key_column_ids,
+                                                 bool is_read_only = false);
 
   static absl::StatusOr<SchemaRef> Decode(std::string_view bytes);
   const std::string& encoded() const { return encoded_; }
 
   SchemaVersion version() const { return version_; }
   ColumnId next_column_id() const { return next_column_id_; }
+
+  // Tablets accept only replicated writes in this version. See TaskAttempt::MakeReplicated().
+  bool is_read_only() const { return is_read_only_; }
 
   const std::vector<Column>& columns() const { return columns_; }
   size_t column_count() const { return columns_.size(); }
@@ -95,6 +101,11 @@ class Schema {
   // A write whose cell in this value column is below the stored row's is ignored. A delete then
   // leaves a *deleted value*, which keeps only that cell. See IsDeletedValue().
   const std::optional<uint32_t>& version_column_index() const { return version_column_index_; }
+
+  // Rows that are equal in this many leading key columns always share a tablet, and can be written
+  // atomically. 0 if the table has no such columns.
+  size_t atomic_key_column_count() const { return atomic_key_column_count_; }
+  std::vector<std::string> ListAtomicKeyColumnNames() const;
 
   std::optional<size_t> FindColumnByName(std::string_view name) const;
   std::optional<size_t> FindColumnById(ColumnId id) const;
@@ -119,9 +130,11 @@ class Schema {
   std::vector<uint32_t> key_column_indexes_;
   std::vector<uint32_t> value_column_indexes_;
   std::optional<uint32_t> version_column_index_;
+  size_t atomic_key_column_count_ = 0;
   size_t end_offsets_start_ = 0;
   size_t fixed_bytes_ = 0;
   std::string encoded_;
+  bool is_read_only_ = false;
 };
 
 }  // namespace nyala::schema

@@ -94,19 +94,22 @@ absl::StatusOr<SchemaRef> SchemaAlteration::ApplyTo(const Schema& schema,
     }
     column.id = next_column_id++;
     column.is_version = false;
+    column.is_atomic_key = false;
     columns.push_back(std::move(column));
   }
   return CreateLaterVersion(schema, std::max(schema.version() + 1, first_unused_number),
-                            next_column_id, std::move(columns));
+                            next_column_id, std::move(columns), schema.is_read_only());
 }
 
 absl::StatusOr<SchemaRef> CreateLaterVersion(const Schema& schema, SchemaVersion version,
-                                             ColumnId next_column_id, std::vector<Column> columns) {
+                                             ColumnId next_column_id, std::vector<Column> columns,
+                                             bool is_read_only) {
   std::vector<ColumnId> key_column_ids;
   for (const uint32_t index : schema.key_column_indexes()) {
     key_column_ids.push_back(schema.column(index).id);
   }
-  return Schema::CreateVersion(version, next_column_id, std::move(columns), key_column_ids);
+  return Schema::CreateVersion(version, next_column_id, std::move(columns), key_column_ids,
+                               is_read_only);
 }
 
 }  // namespace nyala::schema

@@ -34,6 +34,7 @@ struct SchemaAlteration {
 
 // Makes a schema with the primary key of `schema`, from columns whose IDs are assigned.
 absl::StatusOr<SchemaRef> CreateLaterVersion(const Schema& schema, SchemaVersion version,
-                                             ColumnId next_column_id, std::vector<Column> columns);
+                                             ColumnId next_column_id, std::vector<Column> columns,
+                                             bool is_read_only);
 
 }  // namespace nyala::schema

@@ -1,5 +1,7 @@
 #include "schema/value_text.h"
 
+#include "schema/key_encoding.h"
+
 #include <sstream>
 
 #include "absl/numeric/int128.h"
@@ -46,6 +48,23 @@ std::string FormatValue(const DataType& type, const Value& value) {
   if (type.kind == TypeKind::kDate) return absl::FormatCivilTime(absl::CivilDay(1970) + number);
   if (type.kind != TypeKind::kTimestamp) return absl::StrCat(number);
   return FormatInstant(Int128{number} * 1000);
+}
+
+std::string FormatKey(const Schema& schema, std::string_view encoded_key) {
+  std::string text = "(";
+  std::string scratch;
+  for (const uint32_t index : schema.key_column_indexes()) {
+    const Column& column = schema.column(index);
+    const size_t size = GetKeyPartSize(column.type.kind, encoded_key);
+    if (size == 0) break;
+    const auto cell =
+        Cell::FromBytes(DecodeKeyPart(column.type.kind, encoded_key.substr(0, size), scratch));
+    absl::StrAppend(&text, text.size() == 1 ? "" : ", ", column.name, "=",
+                    FormatValue(column.type, DecodeCell(column.type.kind, cell)));
+    encoded_key.remove_prefix(size);
+  }
+  if (text.size() == 1 || !encoded_key.empty()) return "(malformed)";
+  return text + ")";
 }
 
 }  // namespace nyala::schema

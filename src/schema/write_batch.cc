@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <array>
 
+#include "absl/strings/str_cat.h"
 #include "base/check.h"
 #include "schema/key_encoding.h"
 #include "schema/row.h"
+#include "schema/row_condition.h"
+#include "schema/value_text.h"
 
 namespace nyala::schema {
 namespace {
@@ -80,7 +83,8 @@ std::string_view FinishRow(const Schema& schema, Operation operation, std::span<
 }  // namespace
 
 absl::StatusOr<std::string_view> AppendWriteRow(const Schema& schema, Operation operation,
-                                                std::span<const Cell> cells, std::string& batch) {
+                                                std::span<const Cell> cells, std::string& batch,
+                                                std::string_view condition) {
   size_t value_size = 0;
   if (HasValue(schema, operation)) {
     NYALA_RETURN_IF_ERROR(ValidateValueCells(schema, operation, cells));
@@ -89,7 +93,12 @@ absl::StatusOr<std::string_view> AppendWriteRow(const Schema& schema, Operation 
   }
   const size_t row_start = batch.size();
   NYALA_RETURN_IF_ERROR(AppendKey(schema, cells, batch));
-  return FinishRow(schema, operation, cells, value_size, row_start, batch);
+  const std::string_view key = FinishRow(schema, operation, cells, value_size, row_start, batch);
+  if (condition.empty()) return key;
+  const size_t key_start = key.data() - batch.data();
+  batch[row_start] = static_cast<char>(batch[row_start] | WriteBatchReader::kConditionFlag);
+  AppendLengthPrefixed(batch, condition);
+  return std::string_view(batch).substr(key_start, key.size());
 }
 
 void AppendEncodedRow(Operation operation, std::string_view key, std::string_view presence,
@@ -100,7 +109,31 @@ void AppendEncodedRow(Operation operation, std::string_view key, std::string_vie
   batch.append(key).append(presence).append(value);
 }
 
+absl::Status ValidateGroup(const Schema& schema, const WriteRow& group) {
+  if (schema.atomic_key_column_count() == 0) {
+    return absl::InvalidArgumentError(
+        "an atomic write needs a table that was created with atomic_key_columns");
+  }
+  if (group.value.size() > kMaxGroupBytes) {
+    return absl::InvalidArgumentError(absl::StrCat("the atomic write has ", group.value.size(),
+                                                   " bytes, more than the limit of ",
+                                                   kMaxGroupBytes));
+  }
+  const std::string_view prefix = GetAtomicKeyPrefix(schema, group.key);
+  WriteBatchReader reader(schema, group.value);
+  WriteRow row;
+  for (size_t row_index = 0; reader.ReadRow(row); ++row_index) {
+    if (row.key.starts_with(prefix)) continue;
+    return absl::InvalidArgumentError(absl::StrCat(
+        "the rows of an atomic write must have equal atomic_key_columns, but row 0 has ",
+        FormatKey(schema, prefix), " and row ", row_index, " has ",
+        FormatKey(schema, GetAtomicKeyPrefix(schema, row.key))));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status ValidateWriteValue(const Schema& schema, const WriteRow& row) {
+  if (!row.condition.empty()) NYALA_RETURN_IF_ERROR(ValidateCondition(schema, row.condition));
   if (!HasValue(schema, row.operation)) {
     if (row.value.empty() && row.presence.empty()) return absl::OkStatus();
     return absl::InvalidArgumentError("a delete cannot have a row value");

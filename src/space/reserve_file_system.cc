@@ -47,6 +47,7 @@ class ReserveFileSystem final : public FileSystem {
   absl::Status SyncDirectory(const std::string& path) override {
     return file_system_.SyncDirectory(path);
   }
+  size_t GetMaxCachedFileCount() const override { return file_system_.GetMaxCachedFileCount(); }
   absl::StatusOr<DiskSpace> GetDiskSpace(const std::string& path) override {
     return file_system_.GetDiskSpace(path);
   }

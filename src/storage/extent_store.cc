@@ -1,11 +1,13 @@
 #include "storage/extent_store.h"
 
 #include <algorithm>
+#include <array>
 #include <atomic>
-#include <list>
+#include <deque>
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "absl/strings/numbers.h"
@@ -15,13 +17,18 @@
 #include "base/checksum.h"
 #include "runtime/read_retry.h"
 #include "runtime/scheduler.h"
+#include "storage/open_file_cache.h"
 
 namespace nyala::storage {
 namespace {
 
-constexpr size_t kMaxOpenFiles = 64;
 // Full buffers of large extents bypass the page cache. See journal/decisions/page-cache.md.
 constexpr size_t kWriteBufferBytes = 1 * kMiB;
+// A file system that discards freed blocks at once delays log syncs for as long as a removal takes.
+// So removals alternate with pauses that are this many times as long, up to a limit.
+constexpr Duration kRemovalBatchDuration = 5ms;
+constexpr int kRemovalPauseFactor = 3;
+constexpr Duration kMaxRemovalPause = 50ms;
 constexpr absl::string_view kFileSuffix = ".extents";
 
 struct PackedFile;
@@ -38,33 +45,13 @@ class Directory : public std::enable_shared_from_this<Directory> {
   std::string GetFilePath(uint64_t file_id) const { return GetExtentFilePath(path_, file_id); }
 
   absl::StatusOr<std::shared_ptr<File>> OpenForReading(uint64_t file_id, CacheMode mode) {
-    {
-      const std::lock_guard lock(mutex_);
-      const auto found = std::ranges::find_if(open_files_, [&](const OpenFile& open_file) {
-        return open_file.file_id == file_id && open_file.mode == mode;
-      });
-      if (found != open_files_.end()) {
-        open_files_.splice(open_files_.begin(), open_files_, found);
-        return found->file;
-      }
-    }
+    if (std::shared_ptr<File> file = open_files_.FindFile(file_id, mode)) return file;
     auto opened = file_system().OpenFile(GetFilePath(file_id), OpenMode::kReadOnly);
-    if (absl::IsNotFound(opened.status())) {
-      // A descriptor for another mode would still read the missing file, and so pass a
-      // verification.
-      const std::lock_guard lock(mutex_);
-      open_files_.remove_if(
-          [&](const OpenFile& open_file) { return open_file.file_id == file_id; });
-    }
+    // A descriptor for another mode would still read the missing file, and so pass a verification.
+    if (absl::IsNotFound(opened.status())) open_files_.EraseFile(file_id);
     NYALA_ASSIGN_OR_RETURN(std::shared_ptr<File> file, std::move(opened));
     file->SetCacheMode(mode);
-    std::shared_ptr<File> evicted;  // Closed after the mutex is released.
-    const std::lock_guard lock(mutex_);
-    open_files_.push_front({file_id, mode, file});
-    if (open_files_.size() > kMaxOpenFiles) {
-      evicted = std::move(open_files_.back().file);
-      open_files_.pop_back();
-    }
+    open_files_.InsertFile(file_id, mode, file);
     return file;
   }
 
@@ -85,64 +72,91 @@ class Directory : public std::enable_shared_from_this<Directory> {
     ScheduleRemoval();
   }
 
-  // The finished files.
+  void AddFileId(uint64_t file_id) {
+    const std::lock_guard lock(files_mutex);
+    file_ids.insert(file_id);
+  }
+
+  void RemoveFileId(uint64_t file_id) {
+    const std::lock_guard lock(files_mutex);
+    file_ids.erase(file_id);
+    evacuated_file_count -= evacuated_file_ids.erase(file_id);
+  }
+
+  bool IsEvacuated(uint64_t file_id) {
+    if (evacuated_file_count == 0) return false;
+    const std::lock_guard lock(files_mutex);
+    return evacuated_file_ids.contains(file_id);
+  }
+
   std::mutex files_mutex;
-  std::map<uint64_t, PackedFile*> files;
+  std::map<uint64_t, PackedFile*> files;  // The finished ones.
+  std::set<uint64_t> file_ids;  // From the creation of a file's writer until the file's removal.
+  std::set<uint64_t> evacuated_file_ids;
+  std::atomic<size_t> evacuated_file_count = 0;
 
   // The sums of the PackedFile members.
   std::atomic<uint64_t> total_file_bytes = 0;
   std::atomic<uint64_t> total_referenced_bytes = 0;
 
- private:
-  struct OpenFile {
-    uint64_t file_id;
-    CacheMode mode;
-    std::shared_ptr<File> file;
-  };
+  std::atomic<bool> is_space_low = false;
 
+ private:
   void ScheduleRemoval() {
     {
       const std::lock_guard lock(mutex_);
       if (!is_removal_enabled_ || is_removal_scheduled_ || released_file_ids_.empty()) return;
       is_removal_scheduled_ = true;
     }
-    runtime_.executor.Post([self = shared_from_this()] {
-      self->runtime_.executor.RunOnWorker(
-          WorkQueue::kBackground, [self] { self->RemoveReleasedFiles(); }, nullptr);
-    });
+    runtime_.executor.Post([self = shared_from_this()] { self->StartRemovalBatch(); });
   }
 
-  // The removals need no sync: a file that reappears is unreferenced at the next start.
-  void RemoveReleasedFiles() {
-    std::vector<uint64_t> file_ids;
-    std::list<OpenFile> closed_files;
-    {
-      const std::lock_guard lock(mutex_);
-      is_removal_scheduled_ = false;
-      if (!is_removal_enabled_) return;
-      file_ids.swap(released_file_ids_);
-      std::ranges::sort(file_ids);
-      for (auto next = open_files_.begin(); next != open_files_.end();) {
-        const auto current = next++;
-        if (std::ranges::binary_search(file_ids, current->file_id)) {
-          closed_files.splice(closed_files.end(), open_files_, current);
-        }
-      }
-    }
-    for (const uint64_t file_id : file_ids) {
-      const absl::Status status = file_system().Remove(GetFilePath(file_id));
-      if (!status.ok() && !absl::IsNotFound(status)) {
+  void StartRemovalBatch() {
+    ComputeOnWorker(
+        runtime_.executor, WorkQueue::kBackground, [this] { return RemoveReleasedFiles(); },
+        [self = shared_from_this()](std::optional<Duration> pause) {
+          if (!pause) return;
+          self->runtime_.executor.ScheduleTimer(self->runtime_.clock.GetMonotonicTime() + *pause,
+                                                [self] { self->StartRemovalBatch(); });
+        });
+  }
+
+  // Returns the pause before the next batch, or nullopt if no file remains. The removals need no
+  // sync: a file that reappears is unreferenced at the next start.
+  std::optional<Duration> RemoveReleasedFiles() {
+    const MonotonicTime start_time = runtime_.clock.GetMonotonicTime();
+    while (const std::optional<uint64_t> file_id = TakeNextReleasedFile()) {
+      open_files_.EraseFile(*file_id);
+      const absl::Status status = file_system().Remove(GetFilePath(*file_id));
+      if (status.ok() || absl::IsNotFound(status)) {
+        RemoveFileId(*file_id);
+      } else {
         runtime_.logger.LogWarning("Cannot remove %s before the next start: %s",
-                                   GetFilePath(file_id), status.ToString());
+                                   GetFilePath(*file_id), status.ToString());
+      }
+      const Duration duration = runtime_.clock.GetMonotonicTime() - start_time;
+      if (duration >= kRemovalBatchDuration && !is_space_low) {
+        return std::min(kRemovalPauseFactor * duration, kMaxRemovalPause);
       }
     }
+    return std::nullopt;
+  }
+
+  // Without such a file, ends the scheduled removal.
+  std::optional<uint64_t> TakeNextReleasedFile() {
+    const std::lock_guard lock(mutex_);
+    is_removal_scheduled_ = is_removal_enabled_ && !released_file_ids_.empty();
+    if (!is_removal_scheduled_) return std::nullopt;
+    const uint64_t file_id = released_file_ids_.front();
+    released_file_ids_.pop_front();
+    return file_id;
   }
 
   const Runtime runtime_;
   const std::string path_;
+  OpenFileCache open_files_{file_system().GetMaxCachedFileCount()};
   std::mutex mutex_;
-  std::list<OpenFile> open_files_;  // Most recently used first.
-  std::vector<uint64_t> released_file_ids_;
+  std::deque<uint64_t> released_file_ids_;
   bool is_removal_enabled_ = false;
   bool is_removal_scheduled_ = false;
 };
@@ -219,18 +233,29 @@ class PackedExtent final : public Extent {
     absl::Status status =
         file.ok() ? ReadWithRetries(**file, location_.offset + offset, target) : file.status();
     if (absl::IsNotFound(status) || absl::IsOutOfRange(status)) {
-      return absl::DataLossError(absl::StrCat(file_->directory->GetFilePath(location_.file_id),
-                                              " is missing or truncated: ", status.message()));
+      status = absl::DataLossError(absl::StrCat(file_->directory->GetFilePath(location_.file_id),
+                                                " is missing or truncated: ", status.message()));
+    }
+    if (absl::IsDataLoss(status) && location_.IsDerived()) {
+      std::ranges::fill(target, 0);
+      return absl::OkStatus();
     }
     return status;
+  }
+
+  bool ReadOrPrefetch(uint64_t offset, std::span<char> target) const override {
+    if (offset > location_.size || target.size() > location_.size - offset) return false;
+    const auto file = file_->directory->OpenForReading(location_.file_id, CacheMode::kRandom);
+    return file.ok() && (*file)->ReadOrPrefetch(location_.offset + offset, target);
   }
 
   // Most extents of a half-empty file are about to be merged anyway, so copying them is worthwhile
   // only once a third of all files' bytes is unreferenced. See
   // journal/decisions/sustained-ingest.md.
-  bool IsInSparseFile(bool is_space_low) const {
-    if (is_space_low) return file_->is_selected_for_relocation;
-    const Directory& directory = *file_->directory;
+  bool IsInSparseFile() const {
+    Directory& directory = *file_->directory;
+    if (directory.IsEvacuated(file_->file_id)) return true;
+    if (directory.is_space_low) return file_->is_selected_for_relocation;
     const bool has_much_garbage =
         directory.total_referenced_bytes * 3 < directory.total_file_bytes * 2;
     return file_->referenced_bytes * (has_much_garbage ? 2 : 8) < file_->size.value_or(0);
@@ -243,8 +268,13 @@ class PackedExtent final : public Extent {
 
 class PackedFileWriter final : public ExtentFileWriter {
  public:
-  PackedFileWriter(std::shared_ptr<Directory> directory, uint64_t file_id)
-      : directory_(std::move(directory)), file_id_(file_id) {}
+  PackedFileWriter(std::shared_ptr<Directory> directory, uint64_t file_id, PacedResource resource)
+      : directory_(std::move(directory)), file_id_(file_id), paced_resource_(resource) {
+    directory_->AddFileId(file_id_);
+  }
+  ~PackedFileWriter() override {
+    if (!has_created_file_) directory_->RemoveFileId(file_id_);
+  }
 
   absl::Status Append(std::string_view bytes) override {
     NYALA_RETURN_IF_ERROR(status_);
@@ -271,7 +301,7 @@ class PackedFileWriter final : public ExtentFileWriter {
     return locations_.back();
   }
 
-  void EndDamagedExtent(uint64_t checksum) override {
+  void EndExtentWithChecksum(uint64_t checksum) override {
     EndExtent();
     locations_.back().checksum = checksum;
   }
@@ -301,10 +331,10 @@ class PackedFileWriter final : public ExtentFileWriter {
       NYALA_ASSIGN_OR_RETURN(file_, directory_->file_system().OpenFile(
                                         directory_->GetFilePath(file_id_), OpenMode::kCreateNew));
       packed_file_ = std::make_shared<PackedFile>(directory_, file_id_);
+      has_created_file_ = true;
     }
     if (buffer_.empty() && suffix.empty()) return absl::OkStatus();
-    directory_->scheduler().WaitForBytes(PacedResource::kDiskWrites,
-                                         buffer_.size() + suffix.size());
+    directory_->scheduler().WaitForBytes(paced_resource_, buffer_.size() + suffix.size());
     file_->SetCacheMode(mode);
     const std::string_view pieces[] = {buffer_, suffix};
     NYALA_RETURN_IF_ERROR(file_->Write(written_bytes_, pieces));
@@ -315,8 +345,10 @@ class PackedFileWriter final : public ExtentFileWriter {
 
   const std::shared_ptr<Directory> directory_;
   const uint64_t file_id_;
+  const PacedResource paced_resource_;
   std::shared_ptr<PackedFile> packed_file_;
   std::unique_ptr<File> file_;
+  bool has_created_file_ = false;
   absl::Status status_;  // The first error is permanent.
   std::string buffer_;
   uint64_t appended_bytes_ = 0;
@@ -324,6 +356,23 @@ class PackedFileWriter final : public ExtentFileWriter {
   ChecksumBuilder checksum_;
   std::vector<ExtentLocation> locations_;
 };
+
+// Returns, by file ID, the offset of the first byte that none of `extents` has.
+std::map<uint64_t, uint64_t> MeasureCoveredPrefixes(std::span<const ExtentRef> extents) {
+  std::vector<std::array<uint64_t, 3>> ranges;
+  ranges.reserve(extents.size());
+  for (const ExtentRef& extent : extents) {
+    const ExtentLocation& location = extent->location();
+    ranges.push_back({location.file_id, location.offset, location.size});
+  }
+  std::ranges::sort(ranges);
+  std::map<uint64_t, uint64_t> prefix_sizes;
+  for (const auto& [file_id, offset, size] : ranges) {
+    uint64_t& prefix_size = prefix_sizes[file_id];
+    if (offset <= prefix_size) prefix_size = std::max(prefix_size, offset + size);
+  }
+  return prefix_sizes;
+}
 
 class PackedExtentStore final : public ExtentStore {
  public:
@@ -342,34 +391,28 @@ class PackedExtentStore final : public ExtentStore {
       if (absl::ConsumeSuffix(&name, kFileSuffix) && absl::SimpleHexAtoi(name, &file_id) &&
           !listed_files_.contains(file_id)) {
         listed_files_[file_id] = std::make_shared<PackedFile>(directory_, file_id);
+        directory_->AddFileId(file_id);
       }
     }
     return absl::OkStatus();
   }
 
   std::unique_ptr<ExtentFileWriter> CreateFileWriter() override {
-    return std::make_unique<PackedFileWriter>(directory_, next_file_id_++);
+    return std::make_unique<PackedFileWriter>(directory_, next_file_id_++,
+                                              PacedResource::kDiskWrites);
+  }
+
+  std::unique_ptr<ExtentFileWriter> CreateFlushFileWriter() override {
+    return std::make_unique<PackedFileWriter>(directory_, next_file_id_++,
+                                              PacedResource::kFlushWrites);
   }
 
   absl::StatusOr<ExtentRef> RecoverExtent(const ExtentLocation& location) override {
-    const std::lock_guard lock(mutex_);
-    const auto found = listed_files_.find(location.file_id);
-    if (found == listed_files_.end()) {
-      return absl::DataLossError(directory_->GetFilePath(location.file_id) + " is missing");
+    absl::StatusOr<ExtentRef> extent = ReferenceExistingExtent(location);
+    if (absl::IsDataLoss(extent.status()) && location.IsDerived()) {
+      return ReferenceLostExtent(location);
     }
-    const std::optional<uint64_t>& size = found->second->size;
-    if (!size) {
-      NYALA_ASSIGN_OR_RETURN(const auto file,
-                             directory_->OpenForReading(location.file_id, CacheMode::kRandom));
-      NYALA_ASSIGN_OR_RETURN(const uint64_t file_bytes, file->GetSize());
-      found->second->SetSize(file_bytes);
-    }
-    if (location.offset > *size || location.size > *size - location.offset) {
-      return absl::DataLossError(absl::StrFormat(
-          "%s has %d bytes, too few for an extent of %d bytes at offset %d",
-          directory_->GetFilePath(location.file_id), *size, location.size, location.offset));
-    }
-    return std::make_shared<PackedExtent>(found->second, location);
+    return extent;
   }
 
   ExtentRef ReferenceLostExtent(const ExtentLocation& location) override {
@@ -389,12 +432,35 @@ class PackedExtentStore final : public ExtentStore {
   std::shared_ptr<void> FinishRecovery() override {
     const std::lock_guard lock(mutex_);
     std::erase_if(listed_files_, [](const auto& entry) { return entry.second.use_count() > 1; });
+    recovered_extents_.clear();
     directory_->SetRemovalEnabled(true);
     return std::make_shared<decltype(listed_files_)>(std::exchange(listed_files_, {}));
   }
 
   bool IsInSparseFile(const Extent& extent) const override {
-    return static_cast<const PackedExtent&>(extent).IsInSparseFile(is_space_low_);
+    return static_cast<const PackedExtent&>(extent).IsInSparseFile();
+  }
+
+  std::vector<uint64_t> EvacuateFiles(std::span<const ExtentRef> kept_extents) override {
+    const std::map<uint64_t, uint64_t> kept_sizes = MeasureCoveredPrefixes(kept_extents);
+    std::vector<uint64_t> evacuated_ids;
+    const std::lock_guard lock(directory_->files_mutex);
+    for (const uint64_t file_id : directory_->file_ids) {
+      const auto file = directory_->files.find(file_id);
+      const auto kept = kept_sizes.find(file_id);
+      if (file == directory_->files.end() || kept == kept_sizes.end() ||
+          file->second->size > kept->second) {
+        evacuated_ids.push_back(file_id);
+      }
+    }
+    directory_->evacuated_file_ids.insert(evacuated_ids.begin(), evacuated_ids.end());
+    directory_->evacuated_file_count = directory_->evacuated_file_ids.size();
+    return evacuated_ids;
+  }
+
+  bool HasFile(uint64_t file_id) const override {
+    const std::lock_guard lock(directory_->files_mutex);
+    return directory_->file_ids.contains(file_id);
   }
 
   std::string GetFilePath(const Extent& extent) const override {
@@ -417,23 +483,49 @@ class PackedExtentStore final : public ExtentStore {
     if (budget.is_low) SelectFilesForRelocation(*directory_, budget.writable_bytes);
     writable_bytes_ = budget.writable_bytes;
     available_bytes_ = budget.available_bytes;
-    is_space_low_ = budget.is_low;
+    directory_->is_space_low = budget.is_low;
   }
 
   SpaceBudget GetSpaceBudget() const override {
-    return {writable_bytes_, available_bytes_, is_space_low_};
+    return {writable_bytes_, available_bytes_, directory_->is_space_low};
   }
 
  private:
+  absl::StatusOr<ExtentRef> ReferenceExistingExtent(const ExtentLocation& location) {
+    const std::lock_guard lock(mutex_);
+    const auto found = listed_files_.find(location.file_id);
+    if (found == listed_files_.end()) {
+      return absl::DataLossError(directory_->GetFilePath(location.file_id) + " is missing");
+    }
+    const std::optional<uint64_t>& size = found->second->size;
+    if (!size) {
+      NYALA_ASSIGN_OR_RETURN(const auto file,
+                             directory_->OpenForReading(location.file_id, CacheMode::kRandom));
+      NYALA_ASSIGN_OR_RETURN(const uint64_t file_bytes, file->GetSize());
+      found->second->SetSize(file_bytes);
+    }
+    if (location.offset > *size || location.size > *size - location.offset) {
+      return absl::DataLossError(absl::StrFormat(
+          "%s has %d bytes, too few for an extent of %d bytes at offset %d",
+          directory_->GetFilePath(location.file_id), *size, location.size, location.offset));
+    }
+    // The tablets of a split share extents, whose bytes must count as referenced only once.
+    auto& known =
+        recovered_extents_[{location.file_id, location.offset, location.size, location.checksum}];
+    ExtentRef extent = known.lock();
+    if (!extent) known = extent = std::make_shared<PackedExtent>(found->second, location);
+    return extent;
+  }
+
   const std::shared_ptr<Directory> directory_;
   std::atomic<uint64_t> next_file_id_;
   std::atomic<uint64_t> writable_bytes_ = UINT64_MAX;
   std::atomic<uint64_t> available_bytes_ = UINT64_MAX;
-  std::atomic<bool> is_space_low_ = false;
   std::atomic<uint64_t> pending_merge_bytes_ = 0;
   std::atomic<bool> is_flush_stalled_ = false;
   std::mutex mutex_;
   std::map<uint64_t, std::shared_ptr<PackedFile>> listed_files_;  // Until FinishRecovery().
+  std::map<std::array<uint64_t, 4>, std::weak_ptr<const Extent>> recovered_extents_;  // Likewise.
 };
 
 }  // namespace

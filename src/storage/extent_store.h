@@ -15,7 +15,13 @@
 
 namespace nyala::storage {
 
+// The checksum of a *derived* extent, which its owner verifies and can recompute from other
+// extents. Its loss or damage fails nothing: a read that includes a lost byte gives zeros.
+inline constexpr uint64_t kDerivedExtentChecksum = UINT64_MAX;
+
 struct ExtentLocation {
+  bool IsDerived() const { return checksum == kDerivedExtentChecksum; }
+
   uint64_t file_id = 0;  // Never reused.
   uint64_t offset = 0;
   uint64_t size = 0;
@@ -33,6 +39,11 @@ class Extent {
 
   // Fills `target` from `offset` within the extent. Blocks, and verifies no checksum.
   virtual absl::Status Read(uint64_t offset, std::span<char> target, CacheMode mode) const = 0;
+
+  // Like File::ReadOrPrefetch().
+  virtual bool ReadOrPrefetch(uint64_t /*offset*/, std::span<char> /*target*/) const {
+    return false;
+  }
 };
 
 // A device request for each smaller extent would cost more than its pages in the page cache.
@@ -57,8 +68,8 @@ class ExtentFileWriter {
   // Ends the current extent, and starts the next.
   virtual ExtentLocation EndExtent() = 0;
 
-  // Ends a copy of a damaged extent. It keeps the original's `checksum`, and so fails it too.
-  virtual void EndDamagedExtent(uint64_t checksum) = 0;
+  // Ends a derived extent, or a copy of a damaged one, which then fails the original's `checksum`.
+  virtual void EndExtentWithChecksum(uint64_t checksum) = 0;
 
   // Makes the file durable, and returns the ended extents in order.
   virtual absl::StatusOr<std::vector<ExtentRef>> Finish() = 0;
@@ -95,8 +106,11 @@ class ExtentStore {
   // Does not block: the writer creates its file on first use.
   virtual std::unique_ptr<ExtentFileWriter> CreateFileWriter() = 0;
 
+  // Likewise, but the writer does not wait for the paced writes of the other kind.
+  virtual std::unique_ptr<ExtentFileWriter> CreateFlushFileWriter() = 0;
+
   // References an extent that was written before this start. Gives DataLoss if its file is missing
-  // or too short. Only allowed before FinishRecovery().
+  // or too short, unless the extent is derived. Only allowed before FinishRecovery().
   virtual absl::StatusOr<ExtentRef> RecoverExtent(const ExtentLocation& location) = 0;
 
   // Stands in for an extent for which RecoverExtent() gave DataLoss. So do reads of its lost bytes.
@@ -110,8 +124,15 @@ class ExtentStore {
   // Those that have no extent now stay until the result is destroyed.
   virtual std::shared_ptr<void> FinishRecovery() = 0;
 
-  // Whether so little of the file of `extent` is still referenced that it should be rewritten.
+  // Whether the file of `extent` should be rewritten, because little of it is still referenced or
+  // because of EvacuateFiles().
   virtual bool IsInSparseFile(const Extent& extent) const = 0;
+
+  // Makes every file sparse that has, or may get, a byte outside of `kept_extents`. That includes
+  // those of the existing writers. Returns their IDs.
+  virtual std::vector<uint64_t> EvacuateFiles(std::span<const ExtentRef> kept_extents) = 0;
+  // False once the file was removed. The removal is not synced.
+  virtual bool HasFile(uint64_t file_id) const = 0;
 
   virtual std::string GetFilePath(const Extent& extent) const = 0;
 

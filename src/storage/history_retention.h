@@ -1,6 +1,8 @@
 // Decides which superseded versions of one tablet's rows have expired.
 #pragma once
 
+#include <algorithm>
+
 #include "storage/segment/segment.h"
 #include "storage/tablet_store.h"
 
@@ -26,6 +28,8 @@ class HistoryRetention {
   // `oldest_pin` is the lowest timestamp that an open scan needs.
   Timestamp ComputeFloor(Times times, Timestamp oldest_pin) const;
   void RaiseFloor(Times times, Timestamp oldest_pin) { floor_ = ComputeFloor(times, oldest_pin); }
+  // For a purge, which ignores the retention and the pins.
+  void ForceFloor(Timestamp floor) { floor_ = std::max(floor_, floor); }
 
   // Whether a confirmation may let history expire. `may_have_superseded_rows` is about the memtable
   // and the live segments.

@@ -105,6 +105,8 @@ void PrefetchBytes(const void* start, size_t size, ptrdiff_t offset = 0) {
   for (uintptr_t line = begin / kCacheLineBytes * kCacheLineBytes; line < end;
        line += kCacheLineBytes) {
     __builtin_prefetch(reinterpret_cast<const void*>(line));
+    // GCC removes a call of a function whose only effect is a prefetch, unless it has inlined it.
+    asm volatile("");
   }
 }
 

@@ -5,6 +5,8 @@
 #include "absl/strings/str_cat.h"
 #include "base/check.h"
 #include "schema/row.h"
+#include "storage/maintenance/clip_policy.h"
+#include "storage/maintenance/delete_vector_policy.h"
 #include "storage/maintenance/join_job.h"
 #include "storage/maintenance/store_scheduler.h"
 
@@ -47,15 +49,12 @@ SegmentedStore::SegmentedStore(StoreScheduler& scheduler, schema::SchemaRef sche
       min_next_timestamp_(state.last_timestamp + 1),
       snapshot_timestamp_(state.last_timestamp),
       retention_(options, state.history_floor) {
-  const bool has_segments = !state.segments.live.empty() || !state.segments.history.empty();
-  SetSegments(has_segments ? std::make_shared<SegmentSet>(std::move(state.segments))
-                           : scheduler.empty_segments());
+  const bool is_empty = state.segments.live.empty() && state.segments.history.empty() &&
+                        state.segments.purged_bounds.timestamp == 0;
+  SetSegments(is_empty ? scheduler.empty_segments()
+                       : std::make_shared<SegmentSet>(std::move(state.segments)));
   recorded_segments_ = segments_;
-  for (const SegmentRef& segment : segments_->live) {
-    const SegmentSummary& summary = segment->summary;
-    compaction_.AddUnmeasuredRows(segment == segments_->live.front() ? summary.tombstone_count
-                                                                     : summary.row_count);
-  }
+  if (has_clipped_segments_) scheduler.RequestCompactionSoon(id_);
 }
 
 SegmentedStore::~SegmentedStore() {
@@ -95,6 +94,13 @@ void SegmentedStore::AccountStagedRows() {
   }
 }
 
+// Without a running compaction, as on a full disk, waiting would not reduce the segment count.
+Duration SegmentedStore::AdmitWrite(uint64_t byte_count) {
+  if (excess_segment_count_ == 0 || !scheduler_.HasRunningCompactions()) return {};
+  return write_pacer_.AdmitWrite(byte_count, excess_segment_count_,
+                                 scheduler_.runtime().clock.GetMonotonicTime());
+}
+
 void SegmentedStore::SetScansExpected(bool are_scans_expected) {
   are_scans_expected_ = are_scans_expected;
   UpdatePreparationUrgency();
@@ -131,6 +137,10 @@ PreparationTask SegmentedStore::StartScanPreparation() {
 void SegmentedStore::SetSegments(std::shared_ptr<const SegmentSet> segments) {
   segments_ = std::move(segments);
   stored_bytes_ = SumSegmentBytes(segments_->live) + SumSegmentBytes(segments_->history);
+  has_clipped_segments_ = segments_->GetClipRange() != schema::KeyRange();
+  const size_t max_count = scheduler_.options().max_live_segment_count;
+  excess_segment_count_ =
+      std::clamp(live_segment_count(), max_count, max_count + UINT8_MAX) - max_count;
   due_row_count_ = ComputeDueRowCount(*segments_, scheduler_.options());
 }
 
@@ -196,7 +206,19 @@ absl::StatusOr<TabletView> SegmentedStore::CreateScanView(Timestamp timestamp) {
   CountScan();
   are_scans_expected_ = true;
   // A sorted index or cached marks may know of versions that are newer than the view.
-  return TabletView(CaptureContents(), std::min(timestamp, last_timestamp_));
+  timestamp = std::min(timestamp, last_timestamp_);
+  std::shared_ptr<const TabletContents> contents = CaptureContents();
+  if (contents->memtables.empty()) return TabletView(std::move(contents), timestamp);
+  return TabletView(scheduler_.RegisterView(std::move(contents), timestamp), timestamp);
+}
+
+std::shared_ptr<ReplaceableContents> SegmentedStore::CaptureVersions(Timestamp timestamp) {
+  return scheduler_.RegisterView(CaptureContents(), timestamp);
+}
+
+std::shared_ptr<const TabletContents> SegmentedStore::RecaptureContents(
+    const schema::Schema& schema, Timestamp timestamp) {
+  return &schema == schema_.get() && timestamp >= retention_.floor() ? CaptureContents() : nullptr;
 }
 
 void SegmentedStore::CountScan() {
@@ -232,12 +254,34 @@ const CancellationFlag& SegmentedStore::GetCancellationFlag() {
   return is_cancelled_;
 }
 
+void SegmentedStore::StartPurge(PurgeBounds bounds) {
+  if (purge_ || GetPurgedBounds().Covers(bounds)) return;
+  // No version ends after `last_timestamp_`, so a higher floor would only refuse scans.
+  const Timestamp floor = std::min(bounds.timestamp, last_timestamp_);
+  retention_.ForceFloor(floor);
+  DropExpiredHistory();
+  purge_ = std::make_unique<PurgeProgress>(bounds, floor);
+  scheduler_.RequestCheckpointSoon(id_);
+}
+
+void SegmentedStore::RecordFinishedPurge() {
+  if (segments_->purged_bounds.Covers(purge_->bounds()) || !purge_->IsFinished(*segments_)) return;
+  auto segments = std::make_shared<SegmentSet>(*segments_);
+  PurgeBounds& purged = segments->purged_bounds;
+  purged = {std::max(purged.timestamp, purge_->bounds().timestamp),
+            std::max(purged.tombstone_timestamp, purge_->bounds().tombstone_timestamp)};
+  SetSegments(std::move(segments));
+  has_unrecorded_changes_ = true;
+  scheduler_.RequestCheckpointSoon(id_);
+}
+
 void SegmentedStore::CreateSnapshot(SnapshotCallback on_done) {
   NYALA_CHECK(!is_flushing(), "CreateSnapshot() was called before the previous call completed");
   FreezeMemtable();
   snapshot_schema_ = schema_;
   snapshot_timestamp_ = last_timestamp_;
   is_memtable_full_ = false;
+  if (purge_) purge_->RecordFlushStart();
   if (frozen_memtables_.empty()) return DeliverSnapshot(std::move(on_done));
 
   RaiseHistoryFloor();
@@ -262,9 +306,6 @@ void SegmentedStore::CreateSnapshot(SnapshotCallback on_done) {
 void SegmentedStore::CompleteFlush(std::span<const SegmentRef> outputs) {
   auto segments = std::make_shared<SegmentSet>(*segments_);
   for (const SegmentRef& output : outputs) {
-    if (output->summary.kind == SegmentKind::kLive && !segments->live.empty()) {
-      compaction_.AddUnmeasuredRows(output->summary.row_count);
-    }
     segments->GetSegments(output->summary.kind).push_back(output);
   }
   SetSegments(std::move(segments));
@@ -277,7 +318,13 @@ void SegmentedStore::CompleteFlush(std::span<const SegmentRef> outputs) {
 void SegmentedStore::DeliverSnapshot(SnapshotCallback on_done) {
   has_unrecorded_changes_ = schema_ != snapshot_schema_;
   recorded_segments_ = segments_;
-  on_done(EncodeSnapshot(snapshot_timestamp_, retention_.floor(), *segments_));
+  if (purge_ && segments_->purged_bounds.Covers(purge_->bounds())) purge_.reset();
+  if (purge_) {
+    purge_->RecordFlushEnd();
+    scheduler_.RequestCompactionSoon(id_);
+  }
+  on_done(EncodeSnapshot(snapshot_timestamp_, retention_.floor(), *segments_,
+                         scheduler_.options().get_feature_level()));
 }
 
 TabletStore::ReconstructionTask SegmentedStore::PrepareReconstruction(
@@ -304,35 +351,45 @@ CompactionContext SegmentedStore::MakeCompactionContext(const SpaceBudget& budge
           .is_idle = compaction_.IsIdle()};
 }
 
-CompactionTask SegmentedStore::MakeMeasurementTask(Timestamp history_floor) {
+std::optional<DeleteVectorTask> SegmentedStore::PlanDeleteVectorTask() {
+  if (is_corrupt_ || are_compactions_stopped_) return std::nullopt;
+  const CompactionContext context =
+      MakeCompactionContext(scheduler_.extent_store().GetSpaceBudget());
+  if (context.is_idle && memtable_ && !is_flushing() &&
+      IsIdleFlushDue(segments_->live, memtable_->version_count())) {
+    scheduler_.RequestCheckpointSoon(id_);
+  }
+  const std::optional<DeleteVectorAction> action = ChooseDeleteVectorAction(
+      segments_->live, context, scheduler_.GetServerTimestamp(), compaction_.is_job_running());
+  if (!action) return std::nullopt;
   std::shared_ptr<TabletContents> contents = CaptureSegments();
   contents->schema = snapshot_schema_;
-  // Cached marks count as complete through this timestamp, so it precedes those of the memtables.
-  contents->last_timestamp = segments_->live.back()->summary.max_timestamp;
-  return {.store_id = id_,
-          .is_cancelled = GetCancellationFlag(),
-          .history_floor = history_floor,
-          .measured_contents = std::move(contents)};
+  return DeleteVectorTask{*action, std::move(contents), GetCancellationFlag(),
+                          context.history_floor};
 }
 
-void SegmentedStore::CompleteMeasurement(std::span<const SegmentRef> segments,
-                                         std::span<const SegmentGarbage> garbage) {
-  for (size_t index = 0; index < segments.size(); ++index)
-    segments[index]->garbage = garbage[index];
-  compaction_.CompleteJob();
+void SegmentedStore::RecordDeleteVectors() {
+  // Otherwise the next flush records them.
+  if (unflushed_bytes_ == 0 && !is_flushing()) scheduler_.RequestCheckpointSoon(id_);
 }
 
 std::optional<CompactionTask> SegmentedStore::StartCompaction(const SpaceBudget& budget) {
-  if (compaction_.is_job_running() || is_corrupt_ || scheduler_.IsFlushStalled(id_))
-    return std::nullopt;
+  if (are_compactions_stopped_) return std::nullopt;
+  if (is_corrupt_ || scheduler_.IsFlushStalled(id_)) return std::nullopt;
   const CompactionContext context = MakeCompactionContext(budget);
-  if (compaction_.TryStartMeasurement(segments_->live, context, is_flushing())) {
-    return MakeMeasurementTask(context.history_floor);
+  CompactionPlan plan;
+  if (compaction_.is_job_running()) {
+    plan = PlanConcurrentMerge(compaction_.GetUnclaimedSegments(segments_->live), context);
+  } else {
+    if (purge_) {
+      plan = purge_->PlanMerge(*segments_, context);
+      RecordFinishedPurge();
+    }
+    if (plan.empty()) plan = PlanCompaction(*segments_, context);
+    scheduler_.SetBlockedMergeBytes(id_, plan.blocked_bytes);
   }
-  CompactionPlan plan = PlanCompaction(*segments_, context);
-  scheduler_.SetBlockedMergeBytes(id_, plan.blocked_bytes);
   if (plan.empty()) return std::nullopt;
-  compaction_.StartCompaction(/*merges_all_segments=*/plan.merged == segments_->live);
+  compaction_.StartCompaction(plan, segments_->live);
   if (!plan.merged.empty()) RaiseHistoryFloor();
   return CompactionTask{id_,
                         GetCancellationFlag(),
@@ -356,13 +413,13 @@ void SegmentedStore::CompleteCompaction(const CompactionPlan& plan,
   auto segments = std::make_shared<SegmentSet>(*segments_);
   for (size_t index = 0; index < copies.size(); ++index) {
     copies[index]->garbage = plan.relocated[index]->garbage;
+    copies[index]->delete_vectors.SetVectors(plan.relocated[index]->delete_vectors.GetVectors());
     std::ranges::replace(segments->GetSegments(copies[index]->summary.kind), plan.relocated[index],
                          copies[index]);
   }
   for (const SegmentRef& output : merge_outputs) {
     if (output->summary.kind == SegmentKind::kLive) {
       std::ranges::replace(segments->live, plan.merged.front(), output);
-      compaction_.AddUnmeasuredRows(output->summary.tombstone_count);
     } else {
       segments->history.push_back(output);
     }
@@ -371,11 +428,15 @@ void SegmentedStore::CompleteCompaction(const CompactionPlan& plan,
     std::erase(segments->GetSegments(input->summary.kind), input);
   SetSegments(std::move(segments));
   CountUnpreparedSegments(merge_outputs);
-  compaction_.CompleteJob();
+  if (purge_) purge_->RecordCompaction(plan);
+  compaction_.EndCompaction(plan);
   has_unrecorded_changes_ = true;
   // Otherwise a checkpoint would flush a small segment, and the next flush may come soon anyway.
   const bool is_space_low = scheduler_.extent_store().GetSpaceBudget().is_low;
-  if ((unflushed_bytes_ == 0 || is_space_low) && !is_flushing())
+  // A copy is of the last checkpoint, and the master waits until that is small.
+  const bool shrinks_copy = HasExcessClippedBytes(*recorded_segments_, scheduler_.options()) &&
+                            !HasExcessClippedBytes(*segments_, scheduler_.options());
+  if ((unflushed_bytes_ == 0 || is_space_low || shrinks_copy) && !is_flushing())
     scheduler_.RequestCheckpointSoon(id_);
 }
 
@@ -406,6 +467,7 @@ void SegmentedStore::PerformMaintenance() {
     if (compaction_.is_job_running() || segments_ == recorded_segments_) return;
     scheduler_.SetBlockedMergeBytes(id_, SumSegmentBytes(segments_->live));
     SetSegments(recorded_segments_);
+    if (purge_) purge_->RepeatMerges();
     return;
   }
   DropExpiredHistory();
@@ -419,7 +481,9 @@ void SegmentedStore::PerformMaintenance() {
       (has_unrecorded_changes_ || is_memtable_full_ || MayMemtableSupersedeMuch())) {
     scheduler_.RequestCheckpointSoon(id_);
   }
-  if (!segments_->live.empty() || !segments_->history.empty()) scheduler_.QueueForCompaction(id_);
+  if (purge_ || !segments_->live.empty() || !segments_->history.empty()) {
+    scheduler_.QueueForCompaction(id_);
+  }
 }
 
 void SegmentedStore::ReportCorruption(const absl::Status& cause) {
@@ -433,8 +497,10 @@ uint64_t SegmentedStore::EstimateRowCount() const {
   for (const auto& memtable : frozen_memtables_) row_count += memtable->version_count();
   uint64_t tombstone_count = 0;
   for (const SegmentRef& segment : segments_->live) {
-    row_count += segment->summary.row_count - segment->summary.tombstone_count;
-    if (segment != segments_->live.front()) tombstone_count += segment->summary.tombstone_count;
+    const SegmentSummary& summary = segment->summary;
+    row_count += summary.ScaleToClip(summary.row_count - summary.tombstone_count);
+    if (segment != segments_->live.front())
+      tombstone_count += summary.ScaleToClip(summary.tombstone_count);
   }
   return row_count - std::min(row_count, tombstone_count);
 }
@@ -446,6 +512,12 @@ TabletStoreStatistics SegmentedStore::GetStatistics() const {
   }
   statistics.segment_count = segments_->live.size() + segments_->history.size();
   statistics.stored_bytes = stored_bytes_;
+  if (!has_clipped_segments_) return statistics;
+  statistics.has_excess_clipped_bytes =
+      HasExcessClippedBytes(*recorded_segments_, scheduler_.options());
+  for (const auto* list : {&segments_->live, &segments_->history}) {
+    for (const SegmentRef& segment : *list) statistics.stored_bytes -= segment->GetClippedBytes();
+  }
   return statistics;
 }
 

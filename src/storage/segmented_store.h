@@ -8,8 +8,11 @@
 #include "storage/history_retention.h"
 #include "storage/maintenance/compaction_job.h"
 #include "storage/maintenance/compaction_state.h"
+#include "storage/maintenance/delete_vector_job.h"
 #include "storage/maintenance/flush_job.h"
+#include "storage/maintenance/purge_progress.h"
 #include "storage/maintenance/scan_preparer.h"
+#include "storage/maintenance/write_pacer.h"
 #include "storage/memtable/memtable.h"
 #include "storage/segment/segment.h"
 #include "storage/tablet_store.h"
@@ -25,6 +28,7 @@ class SegmentedStore final : public TabletStore {
                  DurableState state);
   ~SegmentedStore() override;
 
+  Duration AdmitWrite(uint64_t byte_count) override;
   void AccountStagedRows() override;
   void SetSchema(schema::SchemaRef schema) override;
   void SetHistoryRetention(Duration retention) override { retention_.SetDuration(retention); }
@@ -37,8 +41,14 @@ class SegmentedStore final : public TabletStore {
   RowPresence LookUpInMemory(std::string_view key, std::string* value) override;
   TabletView CreateLookupView() override;
   absl::StatusOr<TabletView> CreateScanView(Timestamp timestamp) override;
+  std::shared_ptr<ReplaceableContents> CaptureVersions(Timestamp timestamp) override;
+  std::shared_ptr<TabletContents> CaptureContents() override;
+  void StopCompactions() override { are_compactions_stopped_ = true; }
   void SetScansExpected(bool are_scans_expected) override;
   Timestamp GetHistoryFloor() const override { return retention_.floor(); }
+  void StartPurge(PurgeBounds bounds) override;
+  bool IsPurging() const override { return purge_ != nullptr; }
+  PurgeBounds GetPurgedBounds() const override { return recorded_segments_->purged_bounds; }
   void CreateSnapshot(SnapshotCallback on_done) override;
   ReconstructionTask PrepareReconstruction(std::vector<StoreSnapshot> snapshots) override;
   void PrefetchState() const override;
@@ -59,18 +69,23 @@ class SegmentedStore final : public TabletStore {
   void ReportCorruption(const absl::Status& cause);
   bool is_corrupt() const { return is_corrupt_; }
 
+  // See ViewRefresher::ContentsCapturer.
+  std::shared_ptr<const TabletContents> RecaptureContents(const schema::Schema& schema,
+                                                          Timestamp timestamp);
+
   // Installs the segments of the running flush, oldest first, and completes the snapshot.
   void CompleteFlush(std::span<const SegmentRef> outputs);
 
-  // Returns nullopt if there is nothing to compact, or if a compaction is running.
+  // Returns nullopt if there is nothing to compact. Running compactions share no input.
   std::optional<CompactionTask> StartCompaction(const SpaceBudget& budget);
-  void AbandonCompaction() { compaction_.AbandonJob(); }
-  void CompleteMeasurement(std::span<const SegmentRef> segments,
-                           std::span<const SegmentGarbage> garbage);
+  void AbandonCompaction(const CompactionPlan& plan) { compaction_.EndCompaction(plan); }
   void CompleteCompaction(const CompactionPlan& plan, std::span<const SegmentRef> merge_outputs,
                           std::span<const SegmentRef> copies);
 
   PreparationTask StartScanPreparation();
+
+  std::optional<DeleteVectorTask> PlanDeleteVectorTask();
+  void RecordDeleteVectors();  // After a task has changed them.
 
   // Drops expired history, and asks for a checkpoint if the last one may hold obsolete data.
   void PerformMaintenance();
@@ -87,12 +102,11 @@ class SegmentedStore final : public TabletStore {
   Timestamp GetOldestPin() const;
   void RaiseHistoryFloor() { retention_.RaiseFloor(GetRetentionTimes(), GetOldestPin()); }
   CompactionContext MakeCompactionContext(const SpaceBudget& budget) const;
-  CompactionTask MakeMeasurementTask(Timestamp history_floor);
   bool MayMemtableSupersedeMuch() const;
   void DropExpiredHistory();
+  void RecordFinishedPurge();
   void DeliverSnapshot(SnapshotCallback on_done);
   std::shared_ptr<TabletContents> CaptureSegments() const;
-  std::shared_ptr<TabletContents> CaptureContents();
   const CancellationFlag& GetCancellationFlag();
 
   StoreScheduler& scheduler_;
@@ -121,14 +135,19 @@ class SegmentedStore final : public TabletStore {
   Timestamp snapshot_timestamp_;  // last_timestamp_ at the latest CreateSnapshot().
   HistoryRetention retention_;
   CompactionState compaction_;
+  std::unique_ptr<PurgeProgress> purge_;
+  WritePacer write_pacer_;
   uint32_t idle_scan_count_ = 0;  // Since the last write.
   uint32_t flushing_count_ = 0;
   uint32_t staged_row_count_ = 0;
   uint32_t unprepared_row_count_ = 0;  // See ScanPreparer.
   uint32_t due_row_count_ = 0;
   PreparationUrgency preparation_urgency_ = PreparationUrgency::kNone;
+  uint8_t excess_segment_count_ = 0;  // Live segments above `max_live_segment_count`.
   bool are_scans_expected_ : 1 = true;
   bool is_corrupt_ : 1 = false;
+  bool are_compactions_stopped_ : 1 = false;
+  bool has_clipped_segments_ : 1 = false;
   bool is_memtable_full_ : 1 = false;
   bool has_unrecorded_changes_ : 1 = false;  // Other than writes, since the latest snapshot.
 };

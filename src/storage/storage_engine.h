@@ -48,7 +48,11 @@ class StorageEngine {
   // write makes it true.
   virtual bool IsOverTwiceMemoryBudget() const = 0;
 
-  // `callback` runs, on any thread, whenever those may have become false. Set before the first
+  // While true, a store has several times `max_live_segment_count` and is being compacted. Only a
+  // leader paces its writes, so followers should then wait before they apply more.
+  virtual bool IsOverSegmentLimit() const = 0;
+
+  // `callback` runs, on any thread, whenever memtables were freed. Set before the first
   // store is opened.
   virtual void SetMemoryReleaseCallback(std::function<void()> callback) = 0;
 

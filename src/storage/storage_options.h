@@ -6,6 +6,7 @@
 
 #include "base/release.h"
 #include "base/units.h"
+#include "storage/encoding/encoding_set.h"
 
 namespace nyala::storage {
 
@@ -16,12 +17,26 @@ struct SegmentOptions {
   uint64_t block_bytes = 1 * kMiB;
   // A block's string column is split into pages of this size, so that a lookup decodes little.
   uint64_t string_page_bytes = 16 * kKiB;
+  // StorageOptions::GetSegmentOptions() limits both to the feature level. The second is for
+  // history, and for merges of an idle tablet from `min_compact_segment_bytes` on; see
+  // segment_layout.h.
+  EncodingSet fast_encodings = EncodingSet::kFast;
+  EncodingSet compact_encodings = EncodingSet::kCompact;
+  uint64_t min_compact_segment_bytes = 1 * kMiB;
   // A block's column joins those of the following blocks if its cells average at most this size.
   uint64_t max_chunked_cell_bytes = 32;
   // Such columns are written once they total this size.
   uint64_t stripe_bytes = 1 * kMiB;
   // Several of them are read and cached together, up to this size.
   uint64_t shared_chunk_bytes = 48 * kKiB;
+  // A live segment of about this size gets row groups of about `row_group_bytes`.
+  uint64_t min_row_group_segment_bytes = 2 * kMiB;
+  uint64_t row_group_bytes = 3 * kKiB;
+  // Unless its rows have cold lookups, a block gets them only if they add at most this much to it.
+  uint64_t max_row_group_overhead_percent = 25;
+  // A block of this many rows omits what is cheap to compute from its keys: string key columns,
+  // and fingerprints or a key filter that would be a large part of it.
+  uint32_t min_derived_row_count = 256;
   // The index, which a read loads whole, stores about this much of a key.
   uint32_t max_index_key_bytes = 512;
   bool truncates_index_keys = false;  // See StorageOptions::GetSegmentOptions().
@@ -31,6 +46,11 @@ struct StorageOptions {
   // Returns `segment` with the formats of the current feature level. Called on the loop.
   SegmentOptions GetSegmentOptions() const {
     SegmentOptions result = segment;
+    if (get_feature_level() < kRelease05FeatureLevel) {
+      result.fast_encodings = result.compact_encodings = EncodingSet::kBasic;
+      result.min_row_group_segment_bytes = UINT64_MAX;
+      result.min_derived_row_count = UINT32_MAX;
+    }
     result.truncates_index_keys = get_feature_level() >= kFencingFeatureLevel;
     return result;
   }
@@ -65,10 +85,13 @@ struct StorageOptions {
   uint64_t min_tier_bytes = 64 * kKiB;
   // History segments of this size are no longer merged; they only expire.
   uint64_t history_segment_bytes = 8 * kMiB;
+  // A tablet's segments may have this many bytes of other tablets' rows; see clip_policy.h.
+  uint64_t min_clipped_bytes = 16 * kMiB;
   // A compaction returns its worker thread to flushes after this much input.
   uint64_t compaction_step_bytes = 8 * kMiB;
-  uint32_t max_concurrent_compactions = 2;
-  // Above this number of live segments, a tablet's flushes wait for the progress of compactions.
+  // A server lowers it to fit its memory limit.
+  uint32_t max_concurrent_compactions = 4;
+  // Above this number of live segments, a tablet's writes are paced. See WritePacer.
   uint32_t max_live_segment_count = 48;
   // How often all tablets are checked for expired history, sparse files and unrecorded compactions.
   Duration maintenance_interval = 10s;

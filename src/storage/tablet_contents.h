@@ -4,6 +4,8 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
+#include <utility>
 #include <vector>
 
 #include "absl/status/status.h"
@@ -45,6 +47,31 @@ struct TabletContents {
   std::shared_ptr<const SegmentSet> segments;
   std::vector<MemtablePrefix> memtables;  // Oldest first, and newer than all segments.
   Timestamp last_timestamp = 0;           // Every later version has a higher timestamp.
+};
+
+// The contents of a view that a ViewRefresher may replace. Thread-safe.
+class ReplaceableContents {
+ public:
+  explicit ReplaceableContents(std::shared_ptr<const TabletContents> contents)
+      : schema_(contents->schema), contents_(std::move(contents)) {}
+
+  const schema::SchemaRef& schema() const { return schema_; }
+
+  std::shared_ptr<const TabletContents> GetContents() const {
+    const std::lock_guard lock(mutex_);
+    return contents_;
+  }
+
+  // `contents` has the same schema.
+  void ReplaceContents(std::shared_ptr<const TabletContents> contents) {
+    const std::lock_guard lock(mutex_);
+    contents_.swap(contents);
+  }
+
+ private:
+  const schema::SchemaRef schema_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const TabletContents> contents_;
 };
 
 }  // namespace nyala::storage

@@ -45,6 +45,18 @@ struct StoreSnapshot {
   std::vector<ExtentRef> extents;
 };
 
+// What a purge removes: the versions that ended at or before `timestamp`, the columns that were
+// dropped by then, and the tombstones up to then. A table with a version column loses only its
+// tombstones up to `tombstone_timestamp`.
+struct PurgeBounds {
+  bool Covers(const PurgeBounds& other) const {
+    return timestamp >= other.timestamp && tombstone_timestamp >= other.tombstone_timestamp;
+  }
+
+  Timestamp timestamp = 0;
+  Timestamp tombstone_timestamp = 0;  // At most `timestamp`.
+};
+
 enum class RowPresence : uint8_t {
   kPresent,
   kAbsent,
@@ -53,8 +65,9 @@ enum class RowPresence : uint8_t {
 
 struct TabletStoreStatistics {
   uint64_t memtable_bytes = 0;
-  uint64_t stored_bytes = 0;
+  uint64_t stored_bytes = 0;  // Without the estimated bytes outside of the segments' clips.
   uint64_t segment_count = 0;
+  bool has_excess_clipped_bytes = false;  // A copy would be far larger, until a merge has run.
 };
 
 // Used on the loop only. No method blocks. It may be destroyed at any time; its running flush or
@@ -65,6 +78,10 @@ class TabletStore {
   using ReconstructionTask = absl::AnyInvocable<absl::StatusOr<StoreSnapshot>()>;
 
   virtual ~TabletStore() = default;
+
+  // For a leader, before it logs a write of `byte_count` bytes. Returns zero if the write may
+  // start, and otherwise the time after which to ask again, because compactions have fallen behind.
+  virtual Duration AdmitWrite(uint64_t byte_count) = 0;
 
   // Copies its arguments. `key` is a valid encoded key, and `value` a valid row value in
   // GetSchema(), or nullopt for a delete. Timestamps never decrease, and among a key's versions
@@ -103,12 +120,31 @@ class TabletStore {
   // most `timestamp`, and pins that history for a while. Gives OutOfRange below the history floor.
   virtual absl::StatusOr<TabletView> CreateScanView(Timestamp timestamp) = 0;
 
+  // For ReadVersionPage() after `timestamp`, which is at least the history floor. It pins no
+  // history, and no memtable that is flushed while the read waits.
+  virtual std::shared_ptr<ReplaceableContents> CaptureVersions(Timestamp timestamp) = 0;
+
+  // For the functions of store_split.h.
+  virtual std::shared_ptr<TabletContents> CaptureContents() = 0;
+
+  // The children of a split share the segments, so a compaction would only take more space.
+  virtual void StopCompactions() = 0;
+
   // Whether new rows are prepared for scans in the background. It is true at first, and
   // CreateScanView() sets it.
   virtual void SetScansExpected(bool are_scans_expected) = 0;
 
   // Versions that were superseded at or before this timestamp may have been discarded.
   virtual Timestamp GetHistoryFloor() const = 0;
+
+  // Raises the history floor, whatever the retention and the pins, and rewrites all segments in the
+  // background. Requires that all versions up to `bounds.timestamp` were applied, and
+  // kRelease05FeatureLevel. Has no effect while IsPurging().
+  virtual void StartPurge(PurgeBounds bounds) = 0;
+  // From StartPurge() until a snapshot has the result.
+  virtual bool IsPurging() const = 0;
+  // What the extents of the last snapshot are known to lack. Copies and children inherit it.
+  virtual PurgeBounds GetPurgedBounds() const = 0;
 
   // Captures exactly what has been applied, and calls `on_done` once it is durable: inside this
   // call if the memtables are empty. A failed flush is retried. At most one runs at a time.

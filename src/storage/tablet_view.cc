@@ -59,7 +59,7 @@ ScanContext MakeScanContext(Timestamp timestamp, const ScanPageRequest& request,
                       std::max<std::string_view>(request.start_key, scan.key_range.lower), sink};
   if (scan.deletion_start != 0) {
     context.change_start = scan.deletion_start;
-    context.selects_every_change = context.selects_only_tombstones = true;
+    context.selects_only_tombstones = true;
   }
   return context;
 }
@@ -71,7 +71,7 @@ absl::StatusOr<std::optional<std::string>> ScanFirstRows(const TabletContents& c
                                                          RowSink& sink) {
   constexpr uint64_t kTypicalKeyBytes = 32;
   const uint64_t row_count = request.scan.max_page_row_count;
-  const std::string& end_key = request.scan.key_range.upper;
+  const std::string_view end_key = GetLowerEndKey(request.end_key, request.scan.key_range.upper);
   VectorSink keys({}, true);
   ScanContext key_context = MakeScanContext(timestamp, request, keys);
   key_context.projection = {};
@@ -84,13 +84,19 @@ absl::StatusOr<std::optional<std::string>> ScanFirstRows(const TabletContents& c
   ScanContext context = MakeScanContext(timestamp, request, sink);
   NYALA_ASSIGN_OR_RETURN(
       const std::optional<std::string> resume_key,
-      ScanKeyRange(contents, context, next_key.value_or(end_key), request.max_bytes));
+      ScanKeyRange(contents, context, next_key ? *next_key : end_key, request.max_bytes));
   return resume_key ? resume_key : next_key;
 }
 
 }  // namespace
 
-const schema::SchemaRef& TabletView::schema() const { return contents_->schema; }
+const schema::SchemaRef& TabletView::schema() const {
+  return contents_ ? contents_->schema : replaceable_contents_->schema();
+}
+
+std::shared_ptr<const TabletContents> TabletView::GetContents() const {
+  return contents_ ? contents_ : replaceable_contents_->GetContents();
+}
 
 absl::StatusOr<std::vector<std::optional<std::string>>> TabletView::LookUpRows(
     std::span<const std::string> keys, ValueLimits limits) const {
@@ -99,11 +105,12 @@ absl::StatusOr<std::vector<std::optional<std::string>>> TabletView::LookUpRows(
 
 absl::StatusOr<std::optional<std::string>> TabletView::ScanPage(
     const ScanPageRequest& request, schema::ColumnBatchBuilder& output) const {
+  const std::shared_ptr<const TabletContents> contents = GetContents();
   if (request.scan.change_start != 0) {
-    return ReportIfDataLoss(*contents_, ScanChanges(*contents_, timestamp_, request, output));
+    return ReportIfDataLoss(*contents, ScanChanges(*contents, timestamp_, request, output));
   }
   if (request.scan.deletion_start != 0) {
-    DeletionSink sink(*contents_->schema, request.scan.projection);
+    DeletionSink sink(*contents->schema, request.scan.projection);
     absl::StatusOr<std::optional<std::string>> resume_key = ScanIntoSink(request, sink);
     if (resume_key.ok()) GatherInKeyOrder(sink.RemoveSupersededRows(), output);
     return resume_key;
@@ -116,34 +123,36 @@ absl::StatusOr<std::optional<std::string>> TabletView::ScanPage(
   absl::StatusOr<std::optional<std::string>> resume_key =
       request.scan.max_page_row_count == 0
           ? ScanIntoSink(request, sink)
-          : ReportIfDataLoss(*contents_, ScanFirstRows(*contents_, timestamp_, request, sink));
+          : ReportIfDataLoss(*contents, ScanFirstRows(*contents, timestamp_, request, sink));
   if (resume_key.ok()) GatherInKeyOrder(sink, output);
   return resume_key;
 }
 
 absl::StatusOr<std::optional<std::string>> TabletView::ScanIntoSink(const ScanPageRequest& request,
                                                                     RowSink& sink) const {
-  const CompiledScan& scan = request.scan;
+  const std::shared_ptr<const TabletContents> contents = GetContents();
+  const std::string_view end_key = GetLowerEndKey(request.end_key, request.scan.key_range.upper);
   ScanContext context = MakeScanContext(timestamp_, request, sink);
-  return ReportIfDataLoss(
-      *contents_, ScanKeyRange(*contents_, context, scan.key_range.upper, request.max_bytes));
+  return ReportIfDataLoss(*contents, ScanKeyRange(*contents, context, end_key, request.max_bytes));
 }
 
 void TabletView::PrefetchForScan(int depth) const {
-  if (depth == 0) return PrefetchBytes(contents_.get(), sizeof(TabletContents));
-  const std::span<const MemtablePrefix> memtables = contents_->memtables;
+  const std::shared_ptr<const TabletContents> contents = GetContents();
+  if (depth == 0) return PrefetchBytes(contents.get(), sizeof(TabletContents));
+  const std::span<const MemtablePrefix> memtables = contents->memtables;
   if (depth == 1) {
-    PrefetchBytes(contents_->segments.get(), sizeof(SegmentSet));
+    PrefetchBytes(contents->segments.get(), sizeof(SegmentSet));
     return PrefetchBytes(memtables.data(), memtables.size_bytes());
   }
   for (const MemtablePrefix& prefix : memtables) prefix.memtable->PrefetchScanIndex(depth - 2);
-  const std::span<const SegmentRef> segments = contents_->segments->live;
+  const std::span<const SegmentRef> segments = contents->segments->live;
   if (depth == 2) return PrefetchBytes(segments.data(), segments.size_bytes());
   if (depth == 4) return storage::PrefetchIndexes(segments);
   for (const SegmentRef& segment : segments) PrefetchBytes(segment.get(), sizeof(Segment));
 }
 
 absl::StatusOr<RowChecksum> TabletView::ComputeRowChecksum(const schema::Schema& schema) const {
+  const std::shared_ptr<const TabletContents> contents = GetContents();
   std::vector<const schema::Column*> projection;
   for (const schema::Column& column : schema.columns()) projection.push_back(&column);
   VectorSink sink(projection, false);
@@ -152,7 +161,7 @@ absl::StatusOr<RowChecksum> TabletView::ComputeRowChecksum(const schema::Schema&
     ScanContext context{timestamp_, projection, {}, *start_key, sink};
     NYALA_ASSIGN_OR_RETURN(
         start_key,
-        ReportIfDataLoss(*contents_, ScanKeyRange(*contents_, context, {}, kChecksumPageBytes)));
+        ReportIfDataLoss(*contents, ScanKeyRange(*contents, context, {}, kChecksumPageBytes)));
     result.row_count += sink.row_count();
     result.checksum += SumRowHashes(sink);
   }

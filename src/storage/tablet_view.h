@@ -19,20 +19,29 @@
 namespace nyala::storage {
 
 struct CompiledScan;
+class ReplaceableContents;
 class RowSink;
 struct TabletContents;
+
+// An empty end key is unbounded.
+inline std::string_view GetLowerEndKey(std::string_view left, std::string_view right) {
+  return left.empty() || (!right.empty() && right < left) ? right : left;
+}
 
 struct ScanPageRequest {
   const CompiledScan& scan;
   std::string_view start_key;  // Inclusive. Empty is unbounded.
   uint64_t max_bytes = 0;      // Soft. A page always makes progress.
   bool is_ordered = false;     // Whether rows are returned in key order.
+  std::string_view end_key;    // Exclusive. Empty is unbounded.
 };
 
 // Which values a lookup reads. For any other row that exists, it returns an empty string.
 struct ValueLimits {
   size_t key_count = std::numeric_limits<size_t>::max();       // Only those of the first keys.
   uint64_t byte_count = std::numeric_limits<uint64_t>::max();  // Until they exceed this together.
+  // In a table with a version column, the other cells of a value are then its defaults.
+  bool reads_only_version = false;
 };
 
 struct RowChecksum {
@@ -51,6 +60,8 @@ class TabletView {
  public:
   TabletView(std::shared_ptr<const TabletContents> contents, Timestamp timestamp)
       : contents_(std::move(contents)), timestamp_(timestamp) {}
+  TabletView(std::shared_ptr<const ReplaceableContents> contents, Timestamp timestamp)
+      : replaceable_contents_(std::move(contents)), timestamp_(timestamp) {}
 
   // The tablet's schema when the view was created.
   const schema::SchemaRef& schema() const;
@@ -78,7 +89,11 @@ class TabletView {
   absl::StatusOr<RowChecksum> ComputeRowChecksum(const schema::Schema& schema) const;
 
  private:
+  std::shared_ptr<const TabletContents> GetContents() const;
+
+  // One of the two is null.
   std::shared_ptr<const TabletContents> contents_;
+  std::shared_ptr<const ReplaceableContents> replaceable_contents_;
   Timestamp timestamp_;
 };
 

@@ -32,6 +32,13 @@ absl::Status CreateTabletGroup(ServerContext& context, const proto::CreateReplic
                                const proto::CreateReplicasRequest::TabletGroup& group,
                                const TableMetadata& table) {
   const schema::KeyRange range{group.range_start(), group.range_end()};
+  std::shared_ptr<const TabletOrigin> origin;
+  if (const proto::TabletLineage& lineage = group.lineage(); group.has_lineage()) {
+    // No parent can create this tablet, so its tombstones need only the lowest timestamp.
+    origin = std::make_shared<TabletOrigin>(TabletOrigin{TabletId(lineage.root_tablet_id()),
+                                                         {lineage.key_start(), lineage.key_end()},
+                                                         /*timestamp=*/1});
+  }
   proto::Configuration configuration;
   uint64_t tablet_id = 0;
   uint64_t bucket = 0;
@@ -58,7 +65,7 @@ absl::Status CreateTabletGroup(ServerContext& context, const proto::CreateReplic
     }
     NYALA_RETURN_IF_ERROR(context.host->CreateReplica(
         TabletId(tablet_id), configuration,
-        {.state = EncodeInitialTabletState(partition), .common_state = table.encoded()}));
+        {.state = EncodeInitialTabletState(partition, origin), .common_state = table.encoded()}));
     context.runtime.executor.ReportProgress();
   }
   return absl::OkStatus();
@@ -72,6 +79,7 @@ absl::Status CreateReplicas(ServerContext& context, const proto::CreateReplicasR
                                                ", but this is boot ", host.GetBootId().value()));
   }
   if (!host.GetClusterId()) return absl::UnavailableError("the server has not joined a cluster");
+  host.RaiseFeatureLevel(request.feature_level());
   const TableId table_id(request.table_id());
   if (!request.groups().empty()) {
     const auto table = std::make_shared<const replication::CommonState>(TableMetadata::Encode(
@@ -90,7 +98,10 @@ absl::Status CreateReplicas(ServerContext& context, const proto::CreateReplicasR
     }
   }
   context.tablets.VisitTablets([&](Tablet& tablet) {
-    if (tablet.table().table_id() != table_id || tablet.replica().GetTerm()) return;
+    if (tablet.table().table_id() != table_id || tablet.replica().GetTerm() ||
+        tablet.origin() != nullptr) {
+      return;
+    }
     tablet.replica().ScheduleFirstElection(std::chrono::milliseconds(request.election_delay_ms()));
   });
   return absl::OkStatus();
@@ -110,6 +121,7 @@ void DeleteReplicas(replication::Host& host, const proto::DeleteReplicasRequest&
 absl::StatusOr<TabletChange> DecodeChange(const proto::AlterTabletsRequest& request) {
   if (request.dropped_tablet_id() != 0) return DropRecord{TabletId(request.dropped_tablet_id())};
   if (request.seal()) return Seal{};
+  if (request.release_rows()) return RowRelease{};
   NYALA_ASSIGN_OR_RETURN(schema::SchemaRef schema, schema::Schema::Decode(request.schema()));
   return SchemaChange{std::move(schema), request.history_retention_ms()};
 }
@@ -124,6 +136,12 @@ void HandleAlterTablets(ServerContext& context, const proto::AlterTabletsRequest
   const auto call = std::make_shared<TabletCall<proto::AlterTabletsResponse>>(
       context, std::move(rpc_call), request.tablet_ids_size());
   for (const uint64_t id : request.tablet_ids()) {
+    // A split parent is not repaired, and may have lost its majority. The log entry is for the
+    // replicas that miss this request.
+    if (Tablet* parent = context.tablets.FindTablet(TabletId(id));
+        parent != nullptr && request.release_rows()) {
+      parent->ReleaseRows();
+    }
     auto add_result = [&context, call, id, schema](std::optional<proto::TabletError> error) {
       auto& result = call->StartResult();
       result.set_tablet_id(id);

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "proto/quarantine.pb.h"
 #include "tserver/schema_patch.h"
+#include "tserver/split/child_creation.h"
 #include "tserver/tablet.h"
 
 namespace nyala::tserver {
@@ -18,6 +19,7 @@ struct FinalState {
   bool has_rows = false;
   TabletId max_dropped_tablet_id;
   uint64_t history_retention_ms = 0;
+  std::shared_ptr<const AppliedSplit> split;
 };
 
 // The catalog commits an alteration before any tablet logs it, so an uncommitted entry counts too.
@@ -25,13 +27,16 @@ absl::StatusOr<FinalState> GetFinalState(replication::Host& host, const Tablet& 
   FinalState state{tablet.table().schema(), tablet.is_sealed(), tablet.HasRows(),
                    tablet.max_dropped_tablet_id()};
   state.history_retention_ms = tablet.table().GetHistoryRetention() / 1ms;
+  state.split = tablet.split();
   NYALA_ASSIGN_OR_RETURN(const auto commands, host.ListUnappliedCommands(tablet.id()));
   for (const replication::CommittedCommand& encoded : commands) {
     NYALA_ASSIGN_OR_RETURN(const auto command, TabletCommand::Decode(encoded.payload.view()));
     state.is_sealed |= command.kind == TabletCommand::Kind::kSeal;
     state.has_rows |= command.kind == TabletCommand::Kind::kWrite;
     state.max_dropped_tablet_id = std::max(state.max_dropped_tablet_id, command.dropped_tablet_id);
-    if (command.kind == TabletCommand::Kind::kAlterSchema) {
+    if (command.kind == TabletCommand::Kind::kSplit) {
+      state.split = DecodeSplit(command.body, encoded.timestamp);
+    } else if (command.kind == TabletCommand::Kind::kAlterSchema) {
       NYALA_ASSIGN_OR_RETURN(state.schema, schema::Schema::Decode(command.body));
     } else if (command.HasPatch()) {
       if (command.history_retention_ms != 0) {
@@ -43,6 +48,21 @@ absl::StatusOr<FinalState> GetFinalState(replication::Host& host, const Tablet& 
   return state;
 }
 
+void DescribeSplits(const Tablet& tablet, const FinalState& state,
+                    proto::DescribeTabletsResponse::Tablet& output) {
+  if (const TabletOrigin* origin = tablet.origin()) {
+    proto::TabletLineage& lineage = *output.mutable_lineage();
+    lineage.set_tablet_id(tablet.id().value());
+    lineage.set_root_tablet_id(origin->root_tablet_id.value());
+    lineage.set_key_start(origin->keys.lower);
+    lineage.set_key_end(origin->keys.upper);
+  }
+  if (state.split) *output.mutable_split() = state.split->message;
+  output.set_is_split_applied(tablet.is_split());
+  output.set_may_create_children(tablet.is_split() && HasMissingChild(tablet));
+  output.set_has_released_rows(tablet.lifecycle() == TabletLifecycle::kReleased);
+}
+
 absl::StatusOr<proto::DescribeTabletsResponse> DescribeTablets(ServerContext& context,
                                                                const MasterReporter& reporter) {
   replication::Host& host = *context.host;
@@ -51,6 +71,9 @@ absl::StatusOr<proto::DescribeTabletsResponse> DescribeTablets(ServerContext& co
   response.set_timestamp(host.GetHybridClock().GetTimestamp());
   response.set_feature_level(host.GetFeatureLevel());
   response.set_address(host.GetServerAddress(host.GetServerId()));
+  if (const rpc::AccessPolicy* policy = reporter.authorizer().FindPolicy()) {
+    *response.mutable_access_policy() = policy->message();
+  }
   response.set_boot_id(host.GetBootId().value());
   response.set_has_joined_cluster(static_cast<bool>(host.GetClusterId()));
   *response.mutable_known_servers() = host.ListKnownServers();
@@ -86,6 +109,7 @@ absl::StatusOr<proto::DescribeTabletsResponse> DescribeTablets(ServerContext& co
     output.set_has_rows(state.has_rows);
     output.set_schema_version(state.schema->version());
     output.set_max_dropped_tablet_id(state.max_dropped_tablet_id.value());
+    DescribeSplits(tablet, state, output);
     *output.mutable_configuration() = tablet.replica().GetStatus().committed_configuration();
     for (const proto::Member& member : output.configuration().members()) {
       member_ids.emplace(member.server_id());

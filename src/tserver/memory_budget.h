@@ -37,8 +37,10 @@ inline void FitToMemoryLimit(TabletServerOptions& options) {
   lower_to(storage.cache_bytes, memory / 5);
   // A merge holds a decoded block of each of at most 32 inputs: a sixth of `memory`.
   lower_to(storage.segment.block_bytes, std::max(memory / 192, 16 * kKiB));
-  lower_to(storage.segment.stripe_bytes, memory / 1024);  // It also holds a stripe of each.
-  if (memory < 512 * kMiB) storage.max_concurrent_compactions = 1;
+  // It also holds a stripe of each: an eighth. A cold scan needs two disk reads for each stripe.
+  lower_to(storage.segment.stripe_bytes, memory / 256);
+  storage.max_concurrent_compactions =
+      std::min<uint64_t>(storage.max_concurrent_compactions, 1 + memory / (512 * kMiB));
   lower_to(options.max_merged_bytes, GetWriteBudgetBytes(options) / 4);
   lower_to(options.max_get_response_bytes, memory / 32);
   lower_to(options.max_scan_response_bytes, memory / 32);

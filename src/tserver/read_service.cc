@@ -11,6 +11,7 @@
 #include "absl/strings/str_cat.h"
 #include "proto/tserver_read.pb.h"
 #include "schema/row.h"
+#include "tserver/confirmation_advisor.h"
 #include "tserver/tablet.h"
 #include "tserver/tablet_call.h"
 #include "tserver/tablet_errors.h"
@@ -98,11 +99,12 @@ proto::TabletError MakeRowsOverloadedError() {
 class GetCall : public TabletCall<proto::GetResponse> {
  public:
   GetCall(ServerContext& context, ReadBudgets& budgets, uint32_t caller_id,
-          proto::GetRequest request, rpc::ServerCallPtr call)
-      : TabletCall(context, std::move(call), request.reads_size()),
+          bool prefers_leader_confirmation, proto::GetRequest request, rpc::ServerCallPtr call)
+      : TabletCall(context, std::move(call), request.reads_size(), request.header()),
         context_(context),
         budgets_(budgets),
         caller_id_(caller_id),
+        prefers_leader_confirmation_(prefers_leader_confirmation),
         caller_slot_(budgets.callers[caller_id % budgets.callers.size()]),
         request_(std::move(request)) {}
 
@@ -110,7 +112,7 @@ class GetCall : public TabletCall<proto::GetResponse> {
     if (request_.confirmation() == proto::GetRequest::TERM_ONLY) return AddTerms();
     if (request_.confirmation() == proto::GetRequest::BY_CLIENT && TryReadUnconfirmed()) return;
     Executor& executor = context_.runtime.executor;
-    executor.ExpectReply();  // From a follower.
+    if (!prefers_leader_confirmation_) executor.ExpectReply();  // From a follower.
     for (int index = 0; index < request_.reads_size(); ++index) {
       context_.tablets.ConfirmLeader(TabletId(request_.reads(index).tablet_id()),
                                      context_.GetSuspectServerId(request_.header()), 0,
@@ -167,6 +169,8 @@ class GetCall : public TabletCall<proto::GetResponse> {
   bool TryReadUnconfirmed() {
     Tablet* tablet = request_.reads_size() == 1 ? FindActiveTablet(0) : nullptr;
     if (tablet == nullptr || !tablet->replica().IsReadyLeader()) return false;
+    // The children of a split acknowledge writes without this replica, and in their own terms.
+    if (tablet->pipeline().HasProposedSplit()) return false;
     const proto::ReplicaStatus status = tablet->replica().GetStatus();
     const auto& members = status.committed_configuration().members();
     if (members.size() != 3 ||
@@ -260,7 +264,8 @@ class GetCall : public TabletCall<proto::GetResponse> {
     MergeBudget::Reservation reservation;
     if (!ReserveWaitingRows(values, reservation)) return on_done(MakeRowsOverloadedError());
     context_.row_reader.LookUpRows(
-        tablet->store().CreateLookupView(), std::move(unknown_keys), {.byte_count = max_bytes},
+        {tablet->table().table_id()}, tablet->store().CreateLookupView(), std::move(unknown_keys),
+        {.byte_count = max_bytes},
         [on_done = std::move(on_done), values = std::move(values),
          reservation = std::move(reservation), schema = tablet->table().schema(),
          indexes = std::move(unknown_indexes)](const std::vector<std::string>&,
@@ -314,6 +319,7 @@ class GetCall : public TabletCall<proto::GetResponse> {
     Result& result = StartResult();
     result.set_read_index(read_index);
     result.set_term(unconfirmed_term_);
+    result.set_prefers_leader_confirmation(prefers_leader_confirmation_);
     result.mutable_follower_ids()->Add(follower_ids_.begin(), follower_ids_.end());
     for (const std::optional<std::string>& value : values) {
       result.add_row_sizes(value ? static_cast<int32_t>(value->size()) : -1);
@@ -345,6 +351,7 @@ class GetCall : public TabletCall<proto::GetResponse> {
   ServerContext& context_;
   const ReadBudgets& budgets_;
   const uint32_t caller_id_;
+  const bool prefers_leader_confirmation_;
   ReadBudgets::CallerSlot& caller_slot_;
   proto::GetRequest request_;
   const uint64_t key_count_ = CountKeys(request_);
@@ -369,7 +376,7 @@ void PrepareFollowerScan(Tablet& leader, proto::FenceEntry& fence_entry) {
 void HandleGetTimestamp(ServerContext& context, const proto::GetTimestampRequest& request,
                         rpc::ServerCallPtr rpc_call) {
   const auto call = std::make_shared<TabletCall<proto::GetTimestampResponse>>(
-      context, std::move(rpc_call), request.tablet_ids_size());
+      context, std::move(rpc_call), request.tablet_ids_size(), request.header());
   const Timestamp fence = context.GetHybridClock().GetTimestamp();
   for (const uint64_t tablet_id : request.tablet_ids()) {
     context.tablets.PrefetchTablet(TabletId(tablet_id));
@@ -402,6 +409,13 @@ void HandleGetTimestamp(ServerContext& context, const proto::GetTimestampRequest
   }
 }
 
+void RecordGet(ServerContext& context, uint32_t caller_id, ConfirmationAdvisor& advisor) {
+  advisor.RecordGet(caller_id);
+  const MonotonicTime now = context.runtime.clock.GetMonotonicTime();
+  if (!advisor.IsUpdateDue(now)) return;
+  advisor.Update(context.runtime.executor.GetBusyPercent(), context.host->GetPeerCount(), now);
+}
+
 // Neither method depends on the client's timestamp, so one in the future is only not adopted.
 void ObserveHeader(ServerContext& context, const proto::RequestHeader& header) {
   context.GetHybridClock().ObserveClientTimestamp(header.observed_timestamp()).IgnoreError();
@@ -414,7 +428,8 @@ void RegisterReadService(ServerContext& context, rpc::RpcServer& rpc_server) {
   const auto budgets = std::make_shared<ReadBudgets>(GetDivisibleBytes(context.options));
   rpc_server.RegisterMethod<proto::GetRequest>(
       proto::METHOD_GET,
-      [&context, &get_counter, budgets](proto::GetRequest request, rpc::ServerCallPtr call) {
+      [&context, &get_counter, budgets, advisor = std::make_shared<ConfirmationAdvisor>()](
+          proto::GetRequest request, rpc::ServerCallPtr call) {
         get_counter.Add();
         TruncateKeys(request);
         const uint64_t byte_count =
@@ -422,10 +437,12 @@ void RegisterReadService(ServerContext& context, rpc::RpcServer& rpc_server) {
         if (!AdmitCall(context, budgets->calls, byte_count, *call)) return;
         if (request.confirmation() != proto::GetRequest::TERM_ONLY) {
           context.activity->TrackRequest(RequestKind::kGet, *call, request.reads());
+          RecordGet(context, call->caller_id(), *advisor);
         }
         ObserveHeader(context, request.header());
         const uint32_t caller_id = call->caller_id();
-        std::make_shared<GetCall>(context, *budgets, caller_id, std::move(request), std::move(call))
+        std::make_shared<GetCall>(context, *budgets, caller_id, advisor->prefers_leader(),
+                                  std::move(request), std::move(call))
             ->Start();
       });
   rpc_server.RegisterMethod<proto::GetTimestampRequest>(

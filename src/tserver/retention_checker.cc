@@ -18,7 +18,7 @@ void RetentionChecker::CheckRetentions() {
   absl::btree_map<ServerId, std::vector<TabletId>> tablets_by_leader;
   context_.tablets.VisitTablets([&](Tablet& tablet) {
     const ServerId leader_id = tablet.replica().GetLeaderId();
-    if (leader_id && tablet.store().NeedsRetentionCheck()) {
+    if (leader_id && !tablet.is_split() && tablet.store().NeedsRetentionCheck()) {
       tablets_by_leader[leader_id].push_back(tablet.id());
     }
   });

@@ -9,6 +9,8 @@
 #include "runtime/runtime.h"
 #include "storage/storage_engine.h"
 #include "tserver/activity/activity_service.h"
+#include "tserver/activity/load_meter.h"
+#include "tserver/changes/table_watches.h"
 #include "tserver/memory_budget.h"
 #include "tserver/suspect_list.h"
 #include "tserver/table_metadata.h"
@@ -26,10 +28,11 @@ struct ServerContext {
       : runtime(server_runtime),
         options(std::move(server_options)),
         tablets(runtime, options.election_hold_timeout),
+        load_meter(runtime.clock, tablets, options.load_window_duration),
         merge_budget(2 * GetWriteBudgetBytes(options)),
         stalled_write_budget(2 * GetWriteBudgetBytes(options)),
         evaluation_pacer(runtime.executor),
-        row_reader(runtime),
+        row_reader(runtime, options.max_bulk_lookup_task_count),
         applied_write_counter(runtime.metrics.GetMetric("tablet_writes_applied_total")),
         applied_row_counter(runtime.metrics.GetMetric("rows_applied_total")) {}
 
@@ -51,6 +54,8 @@ struct ServerContext {
   TableRegistry tables;
   WriterRegistry writers;
   TabletDirectory tablets;
+  TableWatches watches{runtime, tablets};
+  LoadMeter load_meter;
   const MergeBudget merge_budget;
   const MergeBudget stalled_write_budget;  // Of the proposals that have outlived their calls.
   EvaluationPacer evaluation_pacer;

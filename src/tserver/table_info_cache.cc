@@ -1,12 +1,10 @@
 #include "tserver/table_info_cache.h"
 
-#include <algorithm>
 #include <memory>
 #include <utility>
 
 #include "absl/container/flat_hash_set.h"
 #include "base/check.h"
-#include "base/checksum.h"
 #include "base/coding.h"
 #include "runtime/scheduler.h"
 #include "tserver/tablet.h"
@@ -14,50 +12,22 @@
 namespace nyala::tserver {
 namespace {
 
-constexpr uint8_t kFormatVersion = 1;
-constexpr const char* kFileName = "/table-descriptions";
-constexpr const char* kTemporaryFileName = "/table-descriptions.new";
 constexpr Duration kCleanupInterval = 30s;
 constexpr Duration kRetryDelay = 1min;
 // Each write replaces the whole file, so the pause after it limits their rate to 1 MB/s.
 constexpr Duration kPausePerByte = 1us;
-
-absl::Status WriteNewFile(FileSystem& file_system, const std::string& path,
-                          std::string_view bytes) {
-  NYALA_ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kCreateNew));
-  NYALA_RETURN_IF_ERROR(file->Write(0, {&bytes, 1}));
-  return file->Sync();
-}
-
-// Removes the file if `bytes` is empty.
-absl::Status ReplaceFile(FileSystem& file_system, const std::string& directory,
-                         std::string_view bytes) {
-  const std::string path = directory + kFileName;
-  const std::string temporary_path = directory + kTemporaryFileName;
-  file_system.Remove(temporary_path).IgnoreError();
-  if (bytes.empty()) {
-    const absl::Status status = file_system.Remove(path);
-    return absl::IsNotFound(status) ? absl::OkStatus() : status;
-  }
-  absl::Status status = WriteNewFile(file_system, temporary_path, bytes);
-  if (status.ok()) status = file_system.Rename(temporary_path, path);
-  if (status.ok()) return file_system.SyncDirectory(directory);
-  file_system.Remove(temporary_path).IgnoreError();
-  return status;
-}
 
 }  // namespace
 
 TableInfoCache::TableInfoCache(const Runtime& runtime, std::string directory,
                                const TabletDirectory& tablets)
     : runtime_(runtime),
-      directory_(std::move(directory)),
+      file_(runtime.file_system, std::move(directory), "table-descriptions"),
       tablets_(tablets),
       pause_timer_(runtime.executor),
       cleanup_timer_(runtime.executor) {
-  runtime_.file_system.Remove(directory_ + kTemporaryFileName).IgnoreError();
   if (const absl::Status status = ReadFile(); !status.ok() && !absl::IsNotFound(status)) {
-    runtime_.logger.LogWarning("Ignoring %s%s: %s", directory_, kFileName, status.message());
+    runtime_.logger.LogWarning("Ignoring %s: %s", file_.path(), status.message());
     is_file_outdated_ = true;
   }
   ScheduleCleanup();
@@ -80,16 +50,8 @@ void TableInfoCache::ScheduleCleanup() {
 }
 
 absl::Status TableInfoCache::ReadFile() {
-  NYALA_ASSIGN_OR_RETURN(
-      const auto file, runtime_.file_system.OpenFile(directory_ + kFileName, OpenMode::kReadOnly));
-  NYALA_ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
-  std::string bytes(std::min(size, 2 * kMaxBytes), '\0');
-  NYALA_RETURN_IF_ERROR(file->Read(0, bytes));
-  ByteReader reader(bytes);
-  const auto checksum = reader.ReadFixed<uint64_t>();
-  if (checksum != ComputeChecksum(reader.remaining()) || reader.ReadVarint() != kFormatVersion) {
-    return absl::DataLossError("it is damaged, or has an unknown format version");
-  }
+  NYALA_ASSIGN_OR_RETURN(const std::string contents, file_.ReadContents(2 * kMaxBytes));
+  ByteReader reader(contents);
   while (!reader.empty()) InsertTable(reader.ReadLengthPrefixed());
   return absl::OkStatus();
 }
@@ -97,23 +59,17 @@ absl::Status TableInfoCache::ReadFile() {
 void TableInfoCache::StartFileWrite() {
   is_writing_ = std::exchange(is_file_outdated_, false);
   if (!is_writing_) return;
-  std::string bytes(sizeof(uint64_t), '\0');
-  AppendVarint(bytes, kFormatVersion);
+  std::string bytes;
   for (const proto::TableInfo& info : tables_)
     AppendLengthPrefixed(bytes, info.SerializeAsString());
   const Duration pause = kPausePerByte * std::ssize(bytes);
   const auto status = std::make_shared<absl::Status>();
   runtime_.scheduler.RunOnWorker(
       SchedulingGroup::kControl,
-      [&file_system = runtime_.file_system, directory = directory_, bytes = std::move(bytes),
-       is_empty = tables_.empty(), status]() mutable {
-        StoreFixed(bytes.data(), ComputeChecksum(std::string_view(bytes).substr(sizeof(uint64_t))));
-        *status = ReplaceFile(file_system, directory, is_empty ? std::string_view() : bytes);
-      },
+      [file = file_, bytes = std::move(bytes), status] { *status = file.ReplaceContents(bytes); },
       guard_.Wrap([this, status, pause] {
         if (!status->ok()) {
-          runtime_.logger.LogWarning("Cannot write %s%s: %s", directory_, kFileName,
-                                     status->message());
+          runtime_.logger.LogWarning("Cannot write %s: %s", file_.path(), status->message());
         }
         is_file_outdated_ |= !status->ok();
         pause_timer_.Start(runtime_.clock.GetMonotonicTime() + (status->ok() ? pause : kRetryDelay),

@@ -14,6 +14,7 @@
 #include "proto/master.pb.h"
 #include "runtime/executor.h"
 #include "runtime/runtime.h"
+#include "tserver/state_file.h"
 #include "tserver/tablet_directory.h"
 
 namespace nyala::tserver {
@@ -43,7 +44,7 @@ class TableInfoCache {
   void StartFileWrite();
 
   const Runtime runtime_;
-  const std::string directory_;
+  const StateFile file_;
   const TabletDirectory& tablets_;
   std::list<proto::TableInfo> tables_;  // Oldest first.
   absl::flat_hash_map<uint64_t, std::list<proto::TableInfo>::iterator> tables_by_id_;

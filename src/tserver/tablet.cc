@@ -5,8 +5,12 @@
 
 #include "absl/strings/str_cat.h"
 #include "base/check.h"
+#include "replication/proto_conversion.h"
+#include "runtime/scheduler.h"
 #include "storage/pod_buffer.h"
+#include "storage/store_split.h"
 #include "tserver/server_context.h"
+#include "tserver/split/child_creation.h"
 #include "tserver/tablet_errors.h"
 #include "tserver/tablet_state.h"
 #include "tserver/write/logged_rows.h"
@@ -23,19 +27,54 @@ absl::StatusOr<std::unique_ptr<Tablet>> Tablet::Restore(ServerContext& context,
     return absl::DataLossError(absl::StrCat("the snapshot of tablet ", tablet->id_.value(),
                                             " is malformed or has an unknown format version"));
   }
-  tablet->is_sealed_ = state->is_sealed;
+  tablet->lifecycle_ = state->lifecycle;
+  tablet->origin_ = std::move(state->origin);
+  tablet->split_ = std::move(state->split);
   tablet->partition_ = std::move(state->partition);
+  tablet->recovery_timestamp_ = state->recovery_timestamp;
   tablet->max_dropped_tablet_id_ = state->max_dropped_tablet_id;
+  tablet->has_discarded_rows_ =
+      snapshot.extents.empty() &&
+      (tablet->is_sealed() || tablet->lifecycle_ == TabletLifecycle::kReleased);
   NYALA_ASSIGN_OR_RETURN(tablet->table_, context.tables.InternTable(state->table));
-  const storage::TabletStoreOptions options{
-      tablet->table_->table_id(), tablet->table_->GetHistoryRetention(), /*may_lag=*/true};
-  NYALA_ASSIGN_OR_RETURN(tablet->store_,
-                         context.storage->OpenTabletStore(
-                             tablet->table_->schema(), options, *tablet,
-                             {std::string(state->store_state), std::move(snapshot.extents)}));
-  tablet->store_->SetScansExpected(false);
+  NYALA_RETURN_IF_ERROR(
+      tablet->OpenStore({std::string(state->store_state), std::move(snapshot.extents)}));
   context.tablets.AddTablet(tablet->id_, *tablet);
+  if (tablet->is_split()) {
+    tablet->ScheduleChildCreation();
+  } else if (tablet->origin_) {
+    tablet->MeasureInheritedSegments();
+  }
   return tablet;
+}
+
+absl::Status Tablet::OpenStore(storage::StoreSnapshot snapshot) {
+  const storage::TabletStoreOptions options{table_->table_id(), table_->GetHistoryRetention(),
+                                            /*may_lag=*/true};
+  NYALA_ASSIGN_OR_RETURN(store_, context_.storage->OpenTabletStore(table_->schema(), options, *this,
+                                                                   std::move(snapshot)));
+  store_->SetScansExpected(false);
+  return absl::OkStatus();
+}
+
+// An error only leaves the sizes less exact, and the next read or the scrub reports it.
+void Tablet::MeasureInheritedSegments() {
+  UpdateDataBytes();
+  context_.load_meter.CheckClippedBytes(*this);
+  auto contents = store_->CaptureContents();
+  if (!storage::HasUnmeasuredClips(*contents)) return;
+  context_.runtime.scheduler.RunOnWorker(
+      SchedulingGroup::kCompaction,
+      [contents = std::move(contents)] { storage::MeasureClips(*contents).IgnoreError(); }, [] {});
+}
+
+// During a start, the host has yet to restore the children that exist.
+void Tablet::ScheduleChildCreation() {
+  store_->StopCompactions();
+  context_.runtime.executor.Post([&tablets = context_.tablets, tablet_id = id_] {
+    Tablet* tablet = tablets.FindTablet(tablet_id);
+    if (tablet != nullptr && tablet->is_split()) CreateChildren(*tablet, [] {});
+  });
 }
 
 Tablet::Tablet(ServerContext& context, replication::Replica& replica)
@@ -57,19 +96,24 @@ void Tablet::Apply(const replication::CommittedCommand& command) {
     if (decoded->task_attempt)
       attempt_records_.AddRecord(*decoded->task_attempt, command.timestamp);
     return FinishWrite(command.index, command.timestamp, decoded->identity, decoded->row_errors,
-                       StageRows(*decoded, command.timestamp));
+                       StageRows(*decoded, command.timestamp), decoded->body.size());
   }
-  if (const absl::Status status = ApplyAlteration(*decoded); !status.ok()) {
+  if (const absl::Status status = ApplyAlteration(*decoded, command.timestamp); !status.ok()) {
     return FailEntry(command.index, status);
   }
+  NotifyChangeStreams();
   pipeline_.OnApplied(command.index, command.timestamp, {});
 }
 
 void Tablet::PrefetchForApply(int depth, std::string_view payload) const {
-  if (depth == 0)
+  if (depth == 0) {
+    storage::PrefetchBytes(&pipeline_, sizeof(pipeline_));
     return storage::PrefetchBytes(store_.get(), storage::TabletStore::kPrefetchedBytes);
+  }
   store_->PrefetchForStaging(depth - 1);
-  if (depth == 1) retry_records_.PrefetchRecord(TabletCommand::PeekWriterId(payload));
+  if (depth != 1) return;
+  retry_records_.PrefetchRecord(TabletCommand::PeekWriterId(payload));
+  pipeline_.PrefetchFirstProposal();
 }
 
 Task Tablet::StageCommand(const replication::CommittedCommand& command) {
@@ -78,8 +122,8 @@ Task Tablet::StageCommand(const replication::CommittedCommand& command) {
     return nullptr;
   return [this, index = command.index, timestamp = command.timestamp, identity = decoded->identity,
           row_errors = std::string(decoded->row_errors),
-          row_count = StageRows(*decoded, command.timestamp)] {
-    FinishWrite(index, timestamp, identity, row_errors, row_count);
+          row_count = StageRows(*decoded, command.timestamp), byte_count = decoded->body.size()] {
+    FinishWrite(index, timestamp, identity, row_errors, row_count, byte_count);
   };
 }
 
@@ -89,15 +133,36 @@ void Tablet::FailEntry(LogIndex index, const absl::Status& cause) {
       "cannot apply entry ", index, " of tablet ", id_.value(), ": ", cause.message())));
 }
 
-absl::Status Tablet::ApplyAlteration(const TabletCommand& command) {
-  if (command.kind == TabletCommand::Kind::kSeal) {
-    is_sealed_ = true;
-    return absl::OkStatus();
+absl::Status Tablet::ApplyAlteration(const TabletCommand& command, Timestamp timestamp) {
+  switch (command.kind) {
+    case TabletCommand::Kind::kSeal:
+      lifecycle_ = TabletLifecycle::kSealed;
+      break;
+    case TabletCommand::Kind::kRecordDrop:
+      max_dropped_tablet_id_ = std::max(max_dropped_tablet_id_, command.dropped_tablet_id);
+      break;
+    case TabletCommand::Kind::kFlush:
+      replica_.BroadcastCommitIndex();
+      replica_.RequestCheckpoint();
+      break;
+    case TabletCommand::Kind::kSplit:
+      split_ = DecodeSplit(command.body, timestamp);
+      if (!split_) return absl::DataLossError("the split is malformed");
+      lifecycle_ = TabletLifecycle::kSplit;
+      context_.runtime.metrics.CountEvent("splits_applied_total");
+      replica_.BroadcastCommitIndex();
+      ScheduleChildCreation();
+      break;
+    case TabletCommand::Kind::kReleaseRows:
+      ReleaseRows();
+      break;
+    default:
+      return ApplySchemaChange(command);
   }
-  if (command.kind == TabletCommand::Kind::kRecordDrop) {
-    max_dropped_tablet_id_ = std::max(max_dropped_tablet_id_, command.dropped_tablet_id);
-    return absl::OkStatus();
-  }
+  return absl::OkStatus();
+}
+
+absl::Status Tablet::ApplySchemaChange(const TabletCommand& command) {
   NYALA_ASSIGN_OR_RETURN(
       table_, command.HasPatch()
                   ? context_.tables.ApplyPatch(*table_, command.body, command.history_retention_ms)
@@ -110,19 +175,27 @@ absl::Status Tablet::ApplyAlteration(const TabletCommand& command) {
 absl::StatusOr<int64_t> Tablet::StageRows(const TabletCommand& command, Timestamp timestamp) {
   const auto stage_row = [&](std::string_view key, std::optional<std::string_view> value) {
     store_->StageRow(timestamp, key, value);
+    load_.SampleKey(key);
   };
   return VisitLoggedRows(schema(), command, stage_row);
 }
 
 void Tablet::FinishWrite(LogIndex index, Timestamp timestamp, const WriteIdentity& identity,
-                         std::string_view row_errors, const absl::StatusOr<int64_t>& row_count) {
+                         std::string_view row_errors, const absl::StatusOr<int64_t>& row_count,
+                         size_t byte_count) {
   store_->AccountStagedRows();
   if (!row_count.ok()) return FailEntry(index, row_count.status());
   retry_records_.AddRecord(identity, timestamp, row_errors);
   context_.applied_write_counter.Add();
   context_.applied_row_counter.Add(*row_count);
+  context_.load_meter.RecordWrite(*this, *row_count, byte_count);
   if (replica_.IsReadyLeader()) written_row_count_ += *row_count;
+  NotifyChangeStreams();
   pipeline_.OnApplied(index, timestamp, row_errors);
+}
+
+void Tablet::NotifyChangeStreams() {
+  if (replica_.IsReadyLeader()) context_.watches.RecordChange(table_->table_id(), id_);
 }
 
 void Tablet::OnLeadershipChanged() {
@@ -131,27 +204,56 @@ void Tablet::OnLeadershipChanged() {
     context_.runtime.metrics.CountEvent("write_pipelines_aborted_total");
     pipeline_.Abort(replica_.MakeNotLeaderError());
   }
+  NotifyChangeStreams();
   context_.tablets.OnLeadershipChanged(id_);
 }
 
-bool Tablet::HasRows() const {
+const schema::KeyRange& Tablet::GetKeyRange() const {
+  static const schema::KeyRange kUnbounded;
+  return origin_ ? origin_->keys : kUnbounded;
+}
+
+uint64_t Tablet::MeasureDataBytes() const {
   const storage::TabletStoreStatistics statistics = store_->GetStatistics();
-  return statistics.stored_bytes + statistics.memtable_bytes > 0;
+  return statistics.stored_bytes + statistics.memtable_bytes;
 }
 
 bool Tablet::UpdateDataBytes() {
-  const storage::TabletStoreStatistics statistics = store_->GetStatistics();
-  const uint64_t byte_count = statistics.stored_bytes + statistics.memtable_bytes;
-  const uint64_t step_bytes = std::max(byte_count / 8, 64 * kKiB);
+  const uint64_t byte_count = MeasureDataBytes();
+  const uint64_t step_bytes = std::max(byte_count / 8, context_.options.min_size_step_bytes);
   if (byte_count < data_bytes_ + step_bytes && data_bytes_ < byte_count + step_bytes) return false;
   data_bytes_ = byte_count;
   return true;
 }
 
+void Tablet::ReleaseRows() {
+  if (lifecycle_ != TabletLifecycle::kSplit) return;
+  lifecycle_ = TabletLifecycle::kReleased;
+  replica_.RequestCheckpoint();
+}
+
+void Tablet::PrepareForPurge(Timestamp timestamp) {
+  if (is_sealed()) {
+    should_discard_rows_ = true;
+    replica_.RequestCheckpoint();
+  } else if (replica_.IsReadyLeader() && !pipeline_.HasAlterations()) {
+    pipeline_.SubmitAlteration(PurgeBarrier{timestamp}, [](const auto& /*error*/) {});
+  }
+}
+
 void Tablet::CreateSnapshot(SnapshotCallback on_done) {
-  std::string state = EncodeTabletState({.is_sealed = is_sealed_,
+  // Only now is no flush running, whose snapshot the host would wait for.
+  if (lifecycle_ == TabletLifecycle::kReleased || should_discard_rows_) {
+    has_discarded_rows_ = true;
+    const absl::Status status = OpenStore({});
+    NYALA_CHECK(status.ok(), "cannot open an empty store: ", status.message());
+  }
+  std::string state = EncodeTabletState({.lifecycle = lifecycle_,
                                          .partition = partition_,
-                                         .max_dropped_tablet_id = max_dropped_tablet_id_},
+                                         .max_dropped_tablet_id = max_dropped_tablet_id_,
+                                         .origin = origin_,
+                                         .split = split_,
+                                         .recovery_timestamp = recovery_timestamp_},
                                         retry_records_, attempt_records_);
   store_->CreateSnapshot([state = std::move(state), table = table_->encoded(),
                           on_done = std::move(on_done)](storage::StoreSnapshot snapshot) mutable {
@@ -180,8 +282,32 @@ Tablet::ReconstructionTask Tablet::PrepareReconstruction(
   };
 }
 
+proto::TabletError Tablet::MakeSplitError() const {
+  const proto::TabletSplit& split = split_->message;
+  const auto make_hint = [&](uint64_t child_id) {
+    if (const Tablet* child = context_.tablets.FindTablet(TabletId(child_id));
+        child != nullptr && child->replica().GetLeaderId()) {
+      return child->replica().MakeNotLeaderError().hint();
+    }
+    proto::LocationHint hint;
+    for (const uint64_t server_id : split.voter_ids()) {
+      *hint.add_voters() = replication::MakeServerAddress(
+          ServerId(server_id), context_.host->GetServerAddress(ServerId(server_id)));
+    }
+    hint.set_leader_id(split.voter_ids(0));  // It campaigns first.
+    return hint;
+  };
+  proto::TabletError error = MakeTabletError(proto::TabletError::TABLET_SPLIT,
+                                             absl::StrCat("tablet ", id_.value(), " was split"));
+  *error.mutable_split() = split;
+  *error.mutable_left_hint() = make_hint(split.left_tablet_id());
+  *error.mutable_right_hint() = make_hint(split.right_tablet_id());
+  return error;
+}
+
 std::optional<proto::TabletError> Tablet::CheckAccess(schema::SchemaVersion schema_version) const {
-  if (is_sealed_ || context_.tablets.IsUnknownToCatalog(id_)) {
+  if (is_split()) return MakeSplitError();
+  if (is_sealed() || context_.tablets.IsUnknownToCatalog(id_)) {
     return MakeTabletError(proto::TabletError::TABLET_DROPPED,
                            absl::StrCat("tablet ", id_.value(), " was dropped"));
   }

@@ -10,6 +10,7 @@
 #include "proto/common.pb.h"
 #include "rpc/rpc_server.h"
 #include "tserver/server_context.h"
+#include "tserver/tablet_errors.h"
 
 namespace nyala::tserver {
 
@@ -27,6 +28,13 @@ class TabletCall : public std::enable_shared_from_this<TabletCall<Response>> {
     if (result_count == 0) SendResponse();
   }
 
+  // For a client's call.
+  TabletCall(ServerContext& context, rpc::ServerCallPtr call, size_t result_count,
+             const proto::RequestHeader& header)
+      : TabletCall(context, std::move(call), result_count) {
+    supports_splits_ = header.supports_splits();
+  }
+
   MonotonicTime deadline() const { return deadline_; }
 
   // The caller fills the result, appends its attachment, and then calls FinishResult().
@@ -39,6 +47,7 @@ class TabletCall : public std::enable_shared_from_this<TabletCall<Response>> {
 
   void FinishResult() {
     CountResults(1);
+    if (!supports_splits_) ReplaceSplitError(*response_.mutable_results()->rbegin());
     if (remaining_count_ == 0 || attachment_bytes_ >= kMaxMergedBytes) {
       SendResponse();
     } else if (response_.results().rbegin()->has_error()) {
@@ -46,7 +55,8 @@ class TabletCall : public std::enable_shared_from_this<TabletCall<Response>> {
       if (!std::exchange(is_immediate_send_scheduled_, true)) SchedulePartialResponse({});
     } else if (!std::exchange(is_send_scheduled_, true)) {
       // While frames are paced, the other results usually follow within a few intervals.
-      SchedulePartialResponse(server_.host->GetFrameInterval() * kMergedFrameIntervalCount);
+      SchedulePartialResponse(server_.host->GetFrameInterval() * kMergedFrameIntervalCount +
+                              server_.host->GetRoundScheduler().GetRemainingRoundTime());
     }
   }
 
@@ -91,6 +101,14 @@ class TabletCall : public std::enable_shared_from_this<TabletCall<Response>> {
   }
 
  private:
+  // Release 0.4.0 would retry an unknown code until its timeout.
+  static void ReplaceSplitError(Result& result) {
+    if (result.error().code() != proto::TabletError::TABLET_SPLIT) return;
+    *result.mutable_error() = MakeTabletError(
+        proto::TabletError::INVALID_REQUEST,
+        result.error().message() + ", so its table needs a client of release 0.5.0 or later");
+  }
+
   void CountResults(size_t tablet_count) {
     NYALA_CHECK(remaining_count_ >= tablet_count, "a call got more results than it has tablets");
     remaining_count_ -= tablet_count;
@@ -114,6 +132,7 @@ class TabletCall : public std::enable_shared_from_this<TabletCall<Response>> {
   Response response_;
   std::vector<SharedBuffer> attachment_;
   size_t attachment_bytes_ = 0;
+  bool supports_splits_ = true;
   bool is_send_scheduled_ = false;
   bool is_immediate_send_scheduled_ = false;
 };

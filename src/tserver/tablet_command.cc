@@ -81,7 +81,9 @@ bool TabletCommand::IsKnown(std::string_view payload) {
          (kind == Kind::kPatchTable &&
           GetRelease().feature_levels.max >= kRangeOptionsFeatureLevel) ||
          ((kind == kAttemptWriteKind || kind == Kind::kRecordDrop) &&
-          GetRelease().feature_levels.max >= kFencingFeatureLevel);
+          GetRelease().feature_levels.max >= kFencingFeatureLevel) ||
+         (kind >= Kind::kFlush && kind <= Kind::kReleaseRows &&
+          GetRelease().feature_levels.max >= kRelease05FeatureLevel);
 }
 
 WriterId TabletCommand::PeekWriterId(std::string_view payload) {

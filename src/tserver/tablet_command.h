@@ -31,7 +31,10 @@ struct TabletCommand {
     kSeal = 3,
     kPatchSchema = 4,
     kPatchTable = 5,
-    kRecordDrop = 7  // Needs kFencingFeatureLevel.
+    kRecordDrop = 7,  // Needs kFencingFeatureLevel.
+    kFlush = 8,       // These need kRelease05FeatureLevel.
+    kSplit = 9,
+    kReleaseRows = 10
   };
 
   SharedBuffer Encode() const;
@@ -47,7 +50,8 @@ struct TabletCommand {
   schema::SchemaVersion schema_version = 0;  // kWrite only.
   std::string_view row_errors;               // kWrite only. From rpc::RowErrorEncoder.
   // For kWrite, a write batch of full upserts and deletes. For kAlterSchema, the new schema.
-  // For kPatchSchema and kPatchTable, the result of EncodeSchemaPatch().
+  // For kPatchSchema and kPatchTable, the result of EncodeSchemaPatch(). For kSplit, a
+  // proto::TabletSplit.
   std::string_view body;
   uint64_t history_retention_ms = 0;  // kPatchTable only. 0 keeps the tablet's.
   // kWrite only. The tablet records it. Needs kFencingFeatureLevel.

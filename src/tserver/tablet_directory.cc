@@ -35,6 +35,14 @@ void TabletDirectory::OnLeadershipChanged(TabletId tablet_id) {
   runtime_.executor.Post([this, tablet_id] { ReleaseRequests(tablet_id); });
 }
 
+void TabletDirectory::SetExpected(TabletId tablet_id, bool is_expected) {
+  if (is_expected) {
+    expected_tablet_ids_.insert(tablet_id);
+  } else {
+    expected_tablet_ids_.erase(tablet_id);
+  }
+}
+
 Tablet* TabletDirectory::FindTablet(TabletId tablet_id) const {
   const auto entry = tablets_.find(tablet_id);
   return entry == tablets_.end() ? nullptr : entry->second;
@@ -42,7 +50,8 @@ Tablet* TabletDirectory::FindTablet(TabletId tablet_id) const {
 
 Tablet* TabletDirectory::FindReadyLeader(TabletId tablet_id) const {
   Tablet* tablet = FindTablet(tablet_id);
-  return tablet != nullptr && tablet->replica().IsReadyLeader() ? tablet : nullptr;
+  return tablet != nullptr && (tablet->replica().IsReadyLeader() || tablet->is_split()) ? tablet
+                                                                                        : nullptr;
 }
 
 void TabletDirectory::PrefetchTablet(TabletId tablet_id) const {
@@ -96,18 +105,22 @@ proto::TabletError TabletDirectory::MakeRoutingError(TabletId tablet_id) const {
 
 bool TabletDirectory::IsElectionExpected(TabletId tablet_id, ServerId suspect_server_id) const {
   const Tablet* tablet = FindTablet(tablet_id);
-  if (tablet == nullptr || tablet->replica().IsReadyLeader()) return false;
+  if (tablet == nullptr) return expected_tablet_ids_.contains(tablet_id);
+  if (tablet->replica().IsReadyLeader() || tablet->is_split()) return false;
   const ServerId leader_id = tablet->replica().GetLeaderId();
   return !leader_id || leader_id == server_id_ || leader_id == suspect_server_id;
 }
 
 void TabletDirectory::WaitForLeader(TabletId tablet_id, ServerId suspect_server_id,
                                     LeaderCallback on_done) {
+  if (Tablet* tablet = FindTablet(tablet_id)) tablet->replica().RecordRequest();
   if (!IsElectionExpected(tablet_id, suspect_server_id)) {
     on_done(FindReadyLeader(tablet_id));
     return;
   }
-  if (suspect_server_id) FindTablet(tablet_id)->replica().ProbeLeader();
+  if (Tablet* tablet = FindTablet(tablet_id); tablet != nullptr && suspect_server_id) {
+    tablet->replica().ProbeLeader();
+  }
   const Duration timeout = suspect_server_id ? hold_timeout_ : hold_timeout_ / kShortHoldDivisor;
   held_requests_[tablet_id].push_back(
       {suspect_server_id, runtime_.clock.GetMonotonicTime() + timeout, std::move(on_done)});
@@ -133,6 +146,7 @@ void TabletDirectory::ConfirmLeader(TabletId tablet_id, ServerId suspect_server_
 
 void TabletDirectory::ConfirmReadyLeader(Tablet& tablet, Timestamp fence_timestamp,
                                          ConfirmationCallback on_done) {
+  if (tablet.is_split()) return on_done(&tablet, tablet.replica().GetAppliedEntry().index);
   // The host fails this callback before it destroys the tablet.
   auto on_confirmed = [&tablet,
                        on_done = std::move(on_done)](absl::StatusOr<LogIndex> index) mutable {

@@ -35,7 +35,11 @@ class TabletDirectory {
   void RemoveTablet(TabletId tablet_id, const Tablet& tablet);
   void OnLeadershipChanged(TabletId tablet_id);
 
+  // Requests for an expected tablet, which a split is about to create, are held as in an election.
+  void SetExpected(TabletId tablet_id, bool is_expected);
+
   Tablet* FindTablet(TabletId tablet_id) const;
+  // Also returns a follower that has applied a split, since its answers are final.
   Tablet* FindReadyLeader(TabletId tablet_id) const;
 
   // Prepares for a read of the tablet. The cache misses of consecutive calls overlap.
@@ -91,6 +95,7 @@ class TabletDirectory {
   ServerId server_id_;
   absl::flat_hash_map<TabletId, Tablet*> tablets_;
   std::map<TabletId, std::vector<HeldRequest>> held_requests_;
+  absl::btree_set<TabletId> expected_tablet_ids_;
   std::vector<uint64_t> unknown_tablet_id_bounds_;
   uint64_t last_adopted_bound_ = 0;  // Rises with each recovery.
   Timer timeout_timer_;

@@ -8,14 +8,17 @@
 #include "replication/scaled_timeouts.h"
 #include "tserver/activity/replica_totals.h"
 #include "tserver/admin_service.h"
+#include "tserver/changes/change_service.h"
 #include "tserver/checksum_service.h"
 #include "tserver/description_service.h"
 #include "tserver/memory_budget.h"
+#include "tserver/purge_service.h"
 #include "tserver/read_service.h"
 #include "tserver/report/master_reporter.h"
 #include "tserver/retention_checker.h"
 #include "tserver/scan/scan_service.h"
 #include "tserver/server_context.h"
+#include "tserver/split/split_service.h"
 #include "tserver/tablet.h"
 #include "tserver/write/write_service.h"
 
@@ -39,6 +42,7 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
             rpc::RpcClient::Create(runtime, replication::MakeRpcClientOptions(options.host))),
         context_(runtime, std::move(options)),
         write_service_(context_, *rpc_server_),
+        purge_service_(context_, *rpc_server_),
         retention_checker_(context_, *rpc_client_),
         maintenance_timer_(runtime.executor) {}
 
@@ -60,14 +64,18 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
         [this] { return host_->GetHybridClock().GetPhysicalTime(); });
     context_.activity = ActivityService::Create(context_, *rpc_server_, *rpc_client_);
     write_service_.Start();
-    reporter_ = std::make_unique<MasterReporter>(runtime, context_.options, *host_,
-                                                 context_.suspects, context_.tablets);
+    reporter_ =
+        std::make_unique<MasterReporter>(runtime, context_.options, *host_, context_.suspects,
+                                         context_.tablets, context_.load_meter);
     NYALA_RETURN_IF_ERROR(reporter_->RestoreOmittedTablets());
+    reporter_->authorizer().AttachToServer(*rpc_server_);
     RegisterReadService(context_, *rpc_server_);
     RegisterScanService(context_, *rpc_server_);
+    RegisterChangeService(context_, *rpc_server_);
     RegisterDescriptionService(context_, *reporter_, *rpc_server_);
     RegisterChecksumService(context_, *rpc_server_);
     RegisterAdminService(context_, *rpc_server_);
+    RegisterSplitService(context_, *rpc_server_);
     NYALA_RETURN_IF_ERROR(host_->Start(*this));
     reporter_->Start();
     RunMaintenance();
@@ -76,6 +84,7 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
 
   std::string GetAddress() const override { return rpc_server_->GetAddress(); }
   replication::Host& GetHost() override { return *host_; }
+  const rpc::Authorizer& GetAuthorizer() const override { return reporter_->authorizer(); }
   void SetMemoryBudgetPercent(uint32_t percent) override {
     context_.storage->SetBudgetPercent(percent);
   }
@@ -90,7 +99,10 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
     return Tablet::Restore(context_, replica, std::move(snapshot));
   }
 
-  void OnReplicaChanged(TabletId tablet_id) override { reporter_->OnReplicaChanged(tablet_id); }
+  void OnReplicaChanged(TabletId tablet_id) override {
+    reporter_->OnReplicaChanged(tablet_id);
+    purge_service_.OnReplicaChanged(tablet_id);
+  }
 
   absl::StatusOr<replication::CommonStateRef> UpdateRecoveredState(
       replication::CommonStateRef state, const proto::RecoverReplicasRequest& request) override {
@@ -107,6 +119,11 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
     return state;
   }
 
+  void MarkSnapshotRecovered(replication::Snapshot& snapshot) override {
+    if (host_->GetFeatureLevel() < kRelease05FeatureLevel) return;
+    SetRecoveryTimestamp(context_.GetHybridClock().IssueTimestamp(), snapshot.state);
+  }
+
   std::string EncodeSharedState() override { return context_.writers.Encode(); }
 
   absl::Status MergeSharedState(std::string_view state) override {
@@ -120,7 +137,9 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
     ObserveRetryFloor();
   }
 
-  bool IsOverMemoryLimit() const override { return context_.storage->IsOverMemoryReserve(); }
+  bool IsOverMemoryLimit() const override {
+    return context_.storage->IsOverMemoryReserve() || context_.storage->IsOverSegmentLimit();
+  }
   bool IsOverHardMemoryLimit() const override {
     return context_.storage->IsOverTwiceMemoryBudget();
   }
@@ -190,12 +209,16 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
   void UpdateGauges() {
     ReplicaTotals total;
     uint64_t record_count = 0;
+    uint64_t data_bytes = 0;
     context_.tablets.VisitTablets([&](Tablet& tablet) {
       total.AddTablet(tablet);
       record_count += tablet.retry_records().size();
       if (tablet.UpdateDataBytes() && tablet.replica().IsReadyLeader())
         OnReplicaChanged(tablet.id());
+      context_.load_meter.CheckClippedBytes(tablet);
+      if (!tablet.is_split()) data_bytes += tablet.GetDataBytes();
     });
+    context_.load_meter.SetDataBytes(data_bytes);
     const auto set_gauge = [&](std::string_view name, uint64_t value) {
       context_.runtime.metrics.GetMetric(name).Set(static_cast<int64_t>(value));
     };
@@ -213,6 +236,7 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
   std::unique_ptr<rpc::RpcClient> rpc_client_;
   ServerContext context_;
   WriteService write_service_;
+  PurgeService purge_service_;
   std::unique_ptr<MasterReporter> reporter_;
   RetentionChecker retention_checker_;
   Timer maintenance_timer_;

@@ -6,6 +6,7 @@
 
 #include "absl/status/statusor.h"
 #include "replication/host.h"
+#include "rpc/authorizer.h"
 #include "runtime/runtime.h"
 #include "tserver/tablet_server_options.h"
 
@@ -22,6 +23,7 @@ class TabletServer {
 
   virtual std::string GetAddress() const = 0;  // With the actual port.
   virtual replication::Host& GetHost() = 0;
+  virtual const rpc::Authorizer& GetAuthorizer() const = 0;
 
   // Sums over the replicas of each table. May call `on_done` inside this call.
   virtual void CollectTableMetrics(absl::AnyInvocable<void(MetricValues)> on_done) = 0;

@@ -34,6 +34,10 @@ struct TabletServerOptions {
   Duration report_delay = 10ms;
   // The number of replicas that a heartbeat may list unless its master has granted more.
   uint32_t report_count_without_credit = 256;
+  // A tablet's size is reported again when it has changed by an eighth, and by this much.
+  uint64_t min_size_step_bytes = 64 * kKiB;
+  // Load is measured in windows that last at least this long, and end with a heartbeat.
+  Duration load_window_duration = 1s;
   // How long a write waits for memory before it is refused.
   Duration admission_timeout = 1s;
   // How long a request waits at a follower for an election to end.
@@ -46,6 +50,8 @@ struct TabletServerOptions {
   // Bounds the existing cells that one request's partial rows and increments read and log. Past it
   // the remaining rows are deferred, and the client sends them again.
   uint64_t max_merged_bytes = 32 * kMiB;
+  // The threads of WorkQueue::kBulkRead. More tasks would wait there, where flows take no turns.
+  uint32_t max_bulk_lookup_task_count = 2;
 
   // Of the rows that answer one Get request, plus one row per read. The client requests the rest.
   uint64_t max_get_response_bytes = 32 * kMiB;

@@ -33,9 +33,13 @@ BatchWriter::BatchWriter(const LogDirectory& directory, const LogOptions& option
           std::clamp<uint64_t>(std::bit_floor(options.file_bytes / 16), 1, options.sector_bytes)),
       parity_(std::min(options.parity_bytes, options.file_bytes / 8), '\0') {}
 
+uint64_t BatchWriter::CountPaddingBytes(uint64_t end_position) const {
+  return (sector_bytes_ - end_position % sector_bytes_) % sector_bytes_;
+}
+
 uint64_t BatchWriter::PadBatch(Batch& batch) const {
-  const uint64_t end_position = batch.file.GetPosition(batch.offset) + batch.bytes.size();
-  uint64_t byte_count = (sector_bytes_ - end_position % sector_bytes_) % sector_bytes_;
+  uint64_t byte_count =
+      CountPaddingBytes(batch.file.GetPosition(batch.offset) + batch.bytes.size());
   if (byte_count == 0) return 0;
   while (byte_count < kRecordHeaderBytes + kMinPaddingBytes) byte_count += sector_bytes_;
   batch.AppendRecord({EncodePadding(byte_count - kRecordHeaderBytes)});
@@ -73,9 +77,13 @@ absl::Status BatchWriter::WriteBatch(Batch& batch) {
   const std::string marker =
       EncodeSyncMarker(batch.file, batch.offset + batch.bytes.size(), parity_.size());
   AddToParity(parity_, position, batch.bytes);
+  // The kernel would read a partly written page of a recycled file from the disk first.
+  const uint64_t trailer_end = end_position + trailer_bytes;
+  const std::string padding(std::min(CountPaddingBytes(trailer_end), file_bytes_ - trailer_end),
+                            '\0');
   // One damaged range can include the end of the batch and the first marker, but not the second.
   const absl::Status status =
-      file_->Write(end_position, {{marker, parity_, marker, parity_, annotation}});
+      file_->Write(end_position, {{marker, parity_, marker, parity_, annotation, padding}});
   // A copy-on-write file system can refuse it anyway, and the batch is durable without it.
   return absl::IsResourceExhausted(status) ? absl::OkStatus() : status;
 }

@@ -38,6 +38,9 @@ class BatchWriter {
   absl::Status WriteBatch(Batch& batch);
 
  private:
+  // Up to the end of the sector.
+  uint64_t CountPaddingBytes(uint64_t end_position) const;
+
   const LogDirectory& directory_;
   const uint64_t max_prewrite_bytes_;
   const uint64_t sector_bytes_;

@@ -1,6 +1,7 @@
 #include "wal/damaged_log.h"
 
 #include <algorithm>
+#include <iterator>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -229,15 +230,16 @@ class LogSalvager {
   absl::StatusOr<SalvageResult> SalvageFiles(const LogDirectory& directory) {
     constexpr FileScanner::Mode kMode = FileScanner::Mode::kSalvage;
     NYALA_ASSIGN_OR_RETURN(const auto files, SurveyFiles(directory, kMode));
+    // A rebuilt log continues the offsets, but starts again at kFirstFileSequence. So in a copy
+    // that has files from before and after a rebuild, only the offsets give the append order.
+    std::vector<SurveyedFile> used_files;
+    std::ranges::copy_if(files, std::back_inserter(used_files), &SurveyedFile::is_used);
+    std::ranges::stable_sort(used_files, {},
+                             [](const SurveyedFile& file) { return file.identity.start_offset; });
     uint64_t first_sequence = UINT64_MAX;
     uint64_t last_sequence = 0;
-    for (const SurveyedFile& file : files) {
-      if (!file.is_used()) {
-        if (file.is_start_unreadable) ++result_.unreadable_block_count;
-        result_.is_end_unreadable |=
-            file.is_start_unreadable && file.identity.sequence == last_sequence + 1;
-        continue;
-      }
+    for (const SurveyedFile& file : used_files) {
+      if (file.identity.sequence < last_sequence) options_.on_gap();
       last_sequence = file.identity.sequence;
       first_sequence = std::min(first_sequence, last_sequence);
       NYALA_ASSIGN_OR_RETURN(auto scanner, FileScanner::Open(directory, last_sequence, kMode));
@@ -246,6 +248,11 @@ class LogSalvager {
       // file that no longer exists.
       result_.is_end_unreadable |=
           file.is_start_unreadable && retained_sequence_ < files.front().identity.sequence;
+    }
+    for (const SurveyedFile& file : files) {
+      if (file.is_used() || !file.is_start_unreadable) continue;
+      ++result_.unreadable_block_count;
+      result_.is_end_unreadable |= file.identity.sequence == last_sequence + 1;
     }
     result_.lacks_oldest_file = first_sequence > retained_sequence_;
     return result_;

@@ -73,8 +73,8 @@ absl::Status LogDirectory::RecycleFile(uint64_t oldest_sequence, const LogFile& 
   return RenameDurably(GetUnfinishedPath(), GetFilePath(file.sequence));
 }
 
-absl::Status LogDirectory::RemoveFile(uint64_t oldest_sequence) const {
-  NYALA_RETURN_IF_ERROR(file_system_.Remove(GetFilePath(oldest_sequence)));
+absl::Status LogDirectory::RemoveFile(uint64_t sequence) const {
+  NYALA_RETURN_IF_ERROR(file_system_.Remove(GetFilePath(sequence)));
   return file_system_.SyncDirectory(path_);
 }
 

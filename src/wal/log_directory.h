@@ -36,7 +36,7 @@ class LogDirectory {
   // The same, with the blocks of the oldest file.
   absl::Status RecycleFile(uint64_t oldest_sequence, const LogFile& file) const;
 
-  absl::Status RemoveFile(uint64_t oldest_sequence) const;
+  absl::Status RemoveFile(uint64_t sequence) const;  // The oldest or the newest file.
 
   // Replaces the contents of an existing file atomically.
   absl::Status ReplaceFile(uint64_t sequence, std::string_view contents) const;

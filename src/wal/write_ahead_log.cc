@@ -10,6 +10,7 @@
 #include "absl/strings/str_format.h"
 #include "base/check.h"
 #include "runtime/scheduler.h"
+#include "runtime/slow_operation_log.h"
 #include "wal/batch_writer.h"
 #include "wal/log_directory.h"
 #include "wal/log_replay.h"
@@ -35,7 +36,9 @@ class FileLog final : public WriteAheadLog {
         synced_byte_count_(runtime.metrics.GetMetric("wal_synced_bytes_total")),
         sync_microseconds_(runtime.metrics.GetMetric("wal_sync_microseconds_total")),
         sync_durations_(runtime.metrics.GetHistogram("wal_sync_duration_seconds")),
-        retained_bytes_(runtime.metrics.GetMetric("wal_retained_bytes")) {}
+        retained_bytes_(runtime.metrics.GetMetric("wal_retained_bytes")),
+        slow_sync_log_(runtime.logger, runtime.metrics.GetMetric("slow_log_syncs_total"),
+                       "log sync") {}
 
   absl::Status Recover(RecordVisitor visit_record);
 
@@ -47,6 +50,9 @@ class FileLog final : public WriteAheadLog {
   void ReadRecords(std::vector<RecordLocation> locations, ReadCallback on_done) override;
   void ReleaseBefore(LogOffset offset) override;
   void EndFile() override { ended_sequence_ = files_.back().sequence; }
+  void StartErasure() override;
+  bool IsErasing() const override;
+  std::optional<LogOffset> FindErasureEndOffset() const override;
 
   void SetFileLimits(uint64_t file_bytes, size_t max_spare_file_count) override {
     options_.file_bytes = file_bytes;
@@ -80,9 +86,11 @@ class FileLog final : public WriteAheadLog {
   Batch& GetOpenBatch();
   void StartSync();
   void WriteSyncingBatches();
+  absl::Status WriteBatchesToFiles();
   void FinishSync(Batch last_batch);
   void StartRead(PendingRead read);
   void MaintainFiles();
+  void RemoveNewestSpareFile();
   void Fail(const absl::Status& status);
 
   const Runtime runtime_;
@@ -98,6 +106,10 @@ class FileLog final : public WriteAheadLog {
   std::deque<LogFile> spare_files_;
   bool is_maintaining_files_ = false;
   uint64_t ended_sequence_ = 0;
+  // See StartErasure(). The sequence is that of the last such file, once no such spare is left.
+  bool is_removing_spare_files_ = false;
+  uint64_t erased_sequence_ = 0;
+  uint64_t removed_sequence_ = 0;  // No file up to it exists.
   // The disk had no space for this start's file. The first sync creates it, before any spare file.
   std::atomic<bool> is_file_missing_ = false;
 
@@ -118,6 +130,8 @@ class FileLog final : public WriteAheadLog {
   Metric& sync_microseconds_;
   Histogram& sync_durations_;
   Metric& retained_bytes_;
+  SlowOperationLog slow_sync_log_;
+  Duration write_duration_{};  // The part of the last sync that ran on the log thread.
 };
 
 absl::Status FileLog::Recover(RecordVisitor visit_record) {
@@ -148,6 +162,7 @@ absl::Status FileLog::Recover(RecordVisitor visit_record) {
     NYALA_RETURN_IF_ERROR(directory_.ResetFile(file));
   }
   files_.push_back(file);
+  removed_sequence_ = files_.front().sequence - 1;
   return absl::OkStatus();
 }
 
@@ -198,16 +213,11 @@ void FileLog::StartSync() {
 void FileLog::WriteSyncingBatches() {
   ComputeOnWorker(
       runtime_.executor, WorkQueue::kLog,
-      [this]() -> absl::Status {
-        if (is_file_missing_) {
-          NYALA_RETURN_IF_ERROR(directory_.CreateFile(syncing_batches_.front().file));
-          is_file_missing_ = false;
-        }
-        // A retry must not overwrite a synced batch.
-        for (; syncing_batches_.size() > 1; syncing_batches_.erase(syncing_batches_.begin())) {
-          NYALA_RETURN_IF_ERROR(writer_.WriteBatch(syncing_batches_.front()));
-        }
-        return writer_.WriteBatch(syncing_batches_.front());
+      [this] {
+        const MonotonicTime start_time = runtime_.clock.GetMonotonicTime();
+        absl::Status status = WriteBatchesToFiles();
+        write_duration_ = runtime_.clock.GetMonotonicTime() - start_time;
+        return status;
       },
       [this](const absl::Status& status) {
         if (status.ok()) return FinishSync(std::move(syncing_batches_.front()));
@@ -218,6 +228,19 @@ void FileLog::WriteSyncingBatches() {
       });
 }
 
+// Runs on the log thread.
+absl::Status FileLog::WriteBatchesToFiles() {
+  if (is_file_missing_) {
+    NYALA_RETURN_IF_ERROR(directory_.CreateFile(syncing_batches_.front().file));
+    is_file_missing_ = false;
+  }
+  // A retry must not overwrite a synced batch.
+  for (; syncing_batches_.size() > 1; syncing_batches_.erase(syncing_batches_.begin())) {
+    NYALA_RETURN_IF_ERROR(writer_.WriteBatch(syncing_batches_.front()));
+  }
+  return writer_.WriteBatch(syncing_batches_.front());
+}
+
 void FileLog::FinishSync(Batch last_batch) {
   const LogOffset end_offset = last_batch.offset + last_batch.bytes.size();
   sync_count_.Add();
@@ -225,6 +248,10 @@ void FileLog::FinishSync(Batch last_batch) {
   synced_byte_count_.Add(static_cast<int64_t>(end_offset - synced_offset_));
   sync_microseconds_.Add(GetSyncDuration() / 1us);
   sync_durations_.RecordDuration(GetSyncDuration());
+  slow_sync_log_.RecordOperation(GetSyncDuration(), runtime_.clock.GetMonotonicTime(), [&] {
+    return absl::StrFormat("%d ms in the file system, for %d KiB", write_duration_ / 1ms,
+                           (end_offset - synced_offset_) / kKiB);
+  });
   retained_bytes_.Set(static_cast<int64_t>(end_offset - std::min(end_offset, GetStartOffset())));
   synced_offset_ = end_offset;
   sync_start_time_.reset();
@@ -295,10 +322,45 @@ void FileLog::ReleaseBefore(LogOffset offset) {
   RequestSync();
 }
 
+void FileLog::StartErasure() {
+  is_removing_spare_files_ = true;
+  MaintainFiles();
+}
+
+bool FileLog::IsErasing() const {
+  return is_removing_spare_files_ || removed_sequence_ < erased_sequence_;
+}
+
+std::optional<LogOffset> FileLog::FindErasureEndOffset() const {
+  const auto file = std::ranges::upper_bound(files_, erased_sequence_, {}, &LogFile::sequence);
+  if (is_removing_spare_files_ || file == files_.end()) return std::nullopt;
+  return file->start_offset;
+}
+
+// Only the newest file can be removed without leaving a gap in the sequence numbers.
+void FileLog::RemoveNewestSpareFile() {
+  is_maintaining_files_ = true;
+  const uint64_t sequence = spare_files_.back().sequence;
+  spare_files_.pop_back();
+  ComputeOnWorker(
+      runtime_.executor, WorkQueue::kRead,
+      [this, sequence] { return directory_.RemoveFile(sequence); },
+      [this](const absl::Status& status) {
+        if (!status.ok() && !absl::IsNotFound(status)) return Fail(status);
+        is_maintaining_files_ = false;
+        MaintainFiles();
+      });
+}
+
 // Runs one step at a time: recycles or removes the oldest released file, or creates a spare file.
 // The steps use the read queue, since a flush or compaction would delay them for too long.
 void FileLog::MaintainFiles() {
   if (is_maintaining_files_ || is_file_missing_) return;
+  if (is_removing_spare_files_) {
+    if (!spare_files_.empty()) return RemoveNewestSpareFile();
+    is_removing_spare_files_ = false;
+    erased_sequence_ = ended_sequence_ = files_.back().sequence;
+  }
   std::optional<uint64_t> released_sequence;
   if (!released_files_.empty() && released_files_.front().release_offset <= synced_offset_ &&
       (pinned_sequences_.empty() ||
@@ -310,11 +372,12 @@ void FileLog::MaintainFiles() {
   }
   is_maintaining_files_ = true;
   const LogFile spare = CreateIdentity(files_.back().sequence + spare_files_.size() + 1);
-  const bool has_room = spare_files_.size() < options_.max_spare_file_count;
+  const bool may_recycle =
+      spare_files_.size() < options_.max_spare_file_count && released_sequence > erased_sequence_;
   ComputeOnWorker(
       runtime_.executor, WorkQueue::kRead,
       // Returns whether `spare` was added.
-      [this, released_sequence, spare, has_room,
+      [this, released_sequence, spare, may_recycle,
        max_file_bytes = 2 * options_.file_bytes]() -> absl::StatusOr<bool> {
         if (!released_sequence) {
           NYALA_RETURN_IF_ERROR(directory_.CreateFile(spare));
@@ -325,7 +388,7 @@ void FileLog::MaintainFiles() {
         NYALA_RETURN_IF_ERROR(file.status());
         NYALA_ASSIGN_OR_RETURN(const uint64_t file_bytes, (*file)->GetSize());
         // An oversized file would keep its space for ever.
-        const bool is_recycled = has_room && file_bytes <= max_file_bytes;
+        const bool is_recycled = may_recycle && file_bytes <= max_file_bytes;
         NYALA_RETURN_IF_ERROR(is_recycled ? directory_.RecycleFile(*released_sequence, spare)
                                           : directory_.RemoveFile(*released_sequence));
         runtime_.metrics.CountEvent(is_recycled ? "wal_recycled_files_total"
@@ -342,6 +405,7 @@ void FileLog::MaintainFiles() {
           return;
         }
         if (*is_spare_added) spare_files_.push_back(spare);
+        removed_sequence_ = released_sequence.value_or(removed_sequence_);
         is_maintaining_files_ = false;
         MaintainFiles();
       });

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <initializer_list>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -101,6 +102,14 @@ class WriteAheadLog {
   // Allows the files that hold only records before `offset` to be recycled or removed. That
   // happens after a sync, which this call requests, and which advances the offsets.
   virtual void ReleaseBefore(LogOffset offset) = 0;
+
+  // A recycled file keeps the records of its earlier uses. From this call on, no file that exists
+  // now is recycled: the spare ones are removed at once, and the others after their release.
+  virtual void StartErasure() = 0;
+  // Whether one of those files still exists.
+  virtual bool IsErasing() const = 0;
+  // The offset at which those files end. Nullopt until an append has continued in a new file.
+  virtual std::optional<LogOffset> FindErasureEndOffset() const = 0;
 };
 
 }  // namespace nyala::wal

@@ -45,3 +45,40 @@ def test_drain_and_maintenance_do_not_end_each_other(start_cluster, run_nyala):
     ]:
         run_nyala("cluster", *arguments, address, masters=cluster.masters)
         assert client.get_cluster_status()["tservers"][0]["mode"] == expected_mode, arguments
+
+
+def count_replicas(client, address):
+    servers = client.get_cluster_status()["tservers"]
+    return next(each["replica_count"] for each in servers if each["address"] == address)
+
+
+def test_drain_finishes_while_another_server_is_down_for_maintenance(start_cluster):
+    cluster = start_cluster(master_count=1, tserver_count=4)
+    client = cluster.connect()
+    table = client.create_table("rows", SIMPLE_SCHEMA, ["id"], hash_buckets=8)
+    table.insert([{"id": key} for key in range(1000)])
+    drained, stopped = cluster.list_processes("tserver")[:2]
+    client.set_server_mode(stopped.address, "maintenance")
+    cluster.kill(stopped.name)
+    cluster.add_tservers(1)
+    wait_until(lambda: client.check_cluster()["under_replicated_count"] > 0)
+    client.set_server_mode(drained.address, "draining")
+    wait_until(lambda: count_replicas(client, drained.address) == 0)
+    assert count_replicas(client, stopped.address) == 6
+    assert table.scan().count_rows() == 1000
+
+
+def test_drain_of_the_third_location_is_a_finding(start_cluster):
+    cluster = start_cluster(master_count=1, tserver_count=6, location_count=3)
+    client = cluster.connect()
+    client.create_table("rows", SIMPLE_SCHEMA, ["id"], hash_buckets=4)
+    servers = client.get_cluster_status()["tservers"]
+    addresses = [each["address"] for each in servers if each["location"] == "location-2"]
+    for index, mode, is_expected in [
+        (0, "draining", False),
+        (1, "draining", True),
+        (0, "normal", False),
+    ]:
+        client.set_server_mode(addresses[index], mode)
+        kinds = [each["kind"] for each in client.check_cluster()["findings"]]
+        assert ("too_few_locations" in kinds) == is_expected

@@ -1,11 +1,13 @@
 """Metrics, alert rules, the dashboard, the list of scans and clients, and the audit log."""
 
+import contextlib
 import json
 import os
 import re
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from urllib.error import URLError
 
 import pyarrow as pa
 import pytest
@@ -41,10 +43,14 @@ def test_promtool_accepts_the_metrics(shared_cluster, client, table_name):
     client.drop_table(name)
 
 
-def test_every_counter_in_the_source_exists_from_the_start(shared_cluster):
-    text = "".join(
-        fetch_page(each.http_address, "/metrics")[1] for each in shared_cluster.list_processes()
-    )
+def test_every_counter_in_the_source_exists_from_the_start(start_cluster):
+    processes = start_cluster(master_count=1, tserver_count=3, replicator_count=1).list_processes()
+
+    def fetch_all_metrics():
+        with contextlib.suppress(URLError):  # The start does not wait for a replicator.
+            return "".join(fetch_page(each.http_address, "/metrics")[1] for each in processes)
+
+    text = wait_until(fetch_all_metrics)
     paths = [path for path in (ROOT / "src").glob("*/**/*.[ch]*") if path.suffix in (".cc", ".h")]
     names = {
         name.replace("_microseconds", "_seconds")
@@ -126,6 +132,34 @@ def test_running_scan_is_listed_and_cancelled(shared_cluster, client, run_nyala,
     for scan_id, message in [("12", "no tablet server knows"), ("xyz", "hexadecimal")]:
         assert message in run_nyala("cluster", "cancel-scan", scan_id, exit_code=1).stderr
     client.drop_table(table_name)
+
+
+def test_servers_tables_and_tablets_are_ranked_by_load_and_size(start_cluster, run_nyala):
+    cluster = start_cluster(master_count=1, tserver_count=2)
+    client = cluster.connect()
+    busy, large = (
+        client.create_table(name, SIMPLE_SCHEMA, ["id"], replication_factor=1)
+        for name in ("busy", "large")
+    )
+    large.insert([{"id": key, "name": os.urandom(500).hex()} for key in range(1000)])
+    tablets = {table.name: table.list_tablets()[0] for table in (busy, large)}
+
+    def is_busy_table_first():
+        for key in range(200):
+            busy.get({"id": key})
+        return client.get_activity()["tables"][0]["table"] == "busy"
+
+    http_address = find_leader_master(cluster).http_address
+    for order, name in [("load", "busy"), ("size", "large")]:
+        wait_until(is_busy_table_first)
+        arguments = ["cluster", "activity", "--sort", order, "--json"]
+        activity = json.loads(run_nyala(*arguments, masters=cluster.masters).stdout)
+        assert activity["tables"][0]["table"] == activity["tablets"][0]["table"] == name
+        assert activity["tablets"][0]["tablet_id"] == tablets[name]["tablet_id"]
+        assert activity["servers"][0]["address"] == tablets[name]["leader"]
+        page = read_document(http_address, "/activity", sort=order)["activity"]
+        assert page["tables"][0]["name"] == page["tablets"][0]["name"] == name
+    assert activity["tables"][0]["data_bytes"] > 500_000
 
 
 def test_cancellation_ends_the_requests_of_a_query(start_cluster):

@@ -14,7 +14,7 @@ from support.tables import SIMPLE_SCHEMA
 @pytest.fixture
 def tls_cluster(start_cluster, tmp_path):
     create_authority(tmp_path / "authority")
-    for role in ("node", "admin", "writer"):
+    for role in ("node", "admin", "writer", "reader"):
         issue_certificate(tmp_path / role, tmp_path / "authority", role, f"{role}-1")
     cluster = start_cluster(master_count=1, tserver_count=3, certs_dir=str(tmp_path / "node"))
     with cluster.connect() as client:
@@ -50,6 +50,16 @@ def test_check_raises_for_a_refused_certificate_or_role(tls_cluster, tmp_path):
         nyala.connect(tls_cluster.masters).check_cluster()
     with pytest.raises(nyala.PermissionDenied, match="role admin"):
         nyala.connect(tls_cluster.masters, tmp_path / "writer").check_cluster(checksum=True)
+
+
+def test_hedged_write_without_the_role_is_denied(tls_cluster, tmp_path):
+    table = nyala.connect(tls_cluster.masters, tmp_path / "reader").open_table("rows")
+    for key in range(30):
+        assert table.get({"id": key}) is None
+    tls_cluster.pause("tserver-0")
+    with pytest.raises(nyala.PermissionDenied, match="role writer"):
+        table.delete([{"id": key} for key in range(30)])
+    tls_cluster.resume("tserver-0")
 
 
 def test_one_of_two_concurrent_drains_is_refused(start_cluster):

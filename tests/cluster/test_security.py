@@ -31,7 +31,7 @@ def certs(tmp_path_factory):
     create_authority(root / "authority")
     create_authority(root / "foreign-authority")
     for role in ROLES:
-        issue_certificate(root / role, root / "authority", role)
+        issue_certificate(root / role, root / "authority", role, role)
     issue_certificate(root / "expired", root / "authority", "admin", valid_days=-1)
     issue_certificate(root / "foreign", root / "foreign-authority", "admin")
     (root / "foreign" / "ca.crt").write_bytes((root / "authority" / "ca.crt").read_bytes())

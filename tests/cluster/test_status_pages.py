@@ -263,6 +263,16 @@ def test_get_counts_once_and_only_for_its_tablet(shared_cluster, client, table_n
     assert 500 <= request_count < 600
 
 
+def test_table_page_shows_atomic_key_columns(browser, home_url, client, table_name):
+    schema = pa.schema({"shipment": pa.int64(), "leg": pa.int64()})
+    table = client.create_table(table_name, schema, schema.names, atomic_key_columns=["shipment"])
+    table.split_tablet({"shipment": 7, "leg": 3})
+    browser.get(f"{home_url}tables?q={table_name}")
+    follow_link(browser, table_name)
+    text = " ".join(get_text(browser, "body").split())
+    assert "Atomic key columns shipment" in text and "keys from (shipment=7)" in text
+
+
 def test_table_page_shows_the_whole_definition(browser, home_url, client, table_name):
     client.create_table(
         table_name,

@@ -8,13 +8,19 @@ import pytest
 
 SCRIPT_DIRECTORY = Path(__file__).parents[2] / "bench" / "storage"
 COMMANDS = [
+    "change_stream.py --row-count=5000 --rows-per-second=20000 --period=0.3 --repeat-count=1",
     "dense_overwrites.py --row-count=5000 --tablet-count=8 --duration=0.5",
+    "growth.py --row-count=1000 --row-count=10000 --tablet-count=3 --idle-seconds=0",
     "interference.py --row-count=2000 --duration=0.1 --idle-seconds=0",
     "large_tablet.py --row-count=5000 --paced-rows-per-second=20000 --period=0.2",
     "larger_than_memory.py --multiple=0.02 --tablet-count=3 --duration=0.1",
     "larger_than_memory.py --multiple=0.02 --tablet-count=3 --duration=0.1 --version-column",
+    "narrow_space.py --batch-count=3 --idle-seconds=0",
+    "narrow_space.py --batch-count=3 --idle-seconds=0 --table=shipments",
     "overload.py --row-count=50000 --factor=2 --period=0.1 --timeout=1 --recovery-timeout=1 --kill",
     "sensor_space.py --sensor-count=100 --round-count=20 --idle-seconds=0",
+    "split_pause.py --row-count=20000 --split-count=2 --rows-per-second=5000 --period=0.2",
+    "standby.py --row-count=5000 --rows-per-second=20000 --period=0.3 --repeat-count=1",
 ]
 
 

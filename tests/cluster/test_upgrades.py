@@ -14,6 +14,7 @@ import pytest
 import nyala
 from nyala.backup import Archive, create_backup, plan_backup, restore_backup
 from nyala.executables import find_executable
+from nyala.standby import StandbyAdmin
 from support.load import TIMEOUT, Load, wait_until, wait_until_healthy
 from support.pages import read_metrics, wait_for_verdict
 from support.tables import SIMPLE_SCHEMA
@@ -47,7 +48,19 @@ def test_upgrade_rollback_and_finalization_under_load(start_cluster, run_nyala, 
         result = run_nyala(*arguments, masters=cluster.masters, exit_code=exit_code)
         return result.stdout + result.stderr
 
+    def check_conditions_are_refused():
+        with claims.writer() as writer:
+            refused = writer.upsert([{"id": 1, "name": "refused"}], expected={"name": None})
+            writer.upsert([{"id": 2}])
+            assert "need feature level 4" in str(refused.exception())
+        assert claims.get({"id": 1}) is None
+        with cluster.connect() as new_client, pytest.raises(nyala.Error, match="feature level 4"):
+            new_client.create_table("groups", SIMPLE_SCHEMA, ["id"], atomic_key_columns=["id"])
+        with pytest.raises(nyala.Error, match="feature level 4"):
+            StandbyAdmin(cluster.masters).set_read_only("claims", True)
+
     with Load(client) as load:
+        claims = client.create_table("claims", SIMPLE_SCHEMA, ["id"])
         old_level = client.get_cluster_status()["feature_level"]
         assert old_level == 1 or "NYALA_PREVIOUS_SERVER" in os.environ
         restart_in_turn(masters + tservers, new_server)
@@ -56,8 +69,10 @@ def test_upgrade_rollback_and_finalization_under_load(start_cluster, run_nyala, 
         if old_level == 1:
             with pytest.raises(nyala.Error, match="need feature level 2"):
                 load.table.alter(history_retention=timedelta(hours=2))
+        check_conditions_are_refused()
 
         restart_in_turn(masters + tservers, old_server)
+        check_conditions_are_refused()
         wait_for_verdict(cluster, "healthy")
 
         restart_in_turn(tservers[1:] + masters, new_server)
@@ -71,6 +86,9 @@ def test_upgrade_rollback_and_finalization_under_load(start_cluster, run_nyala, 
         wait_for_verdict(cluster, "warning", "unfinished_upgrade")
         assert f"feature level {LATEST_LEVEL}" in finalize_upgrade(0)
         load.table.alter(history_retention=timedelta(hours=2))
+        claims.upsert([{"id": 1, "name": "first"}], expected={"name": None})
+        with pytest.raises(nyala.RowErrors, match="does not have the expected values"):
+            claims.upsert([{"id": 1, "name": "second"}], expected={"name": None})
 
         for process in (masters[0], tservers[0]):
             wait_until(
@@ -101,6 +119,8 @@ def test_finalization_asks_each_server_and_waits_for_its_disk(start_cluster, mon
         process.spawn(new_server, cluster.masters)
         wait_until_healthy(client)
     wait_for_verdict(cluster, "warning", "unfinished_upgrade")
+    with pytest.raises(nyala.InvalidArgument, match="change stream needs feature level 4"):
+        list(client.open_table("rows").stream_changes())
 
     # The masters' last heartbeat from this server still names the new release.
     tserver = cluster.find_process("tserver-0")
@@ -119,6 +139,15 @@ def test_finalization_asks_each_server_and_waits_for_its_disk(start_cluster, mon
         process.spawn(old_server, cluster.masters)
         assert process.wait_for_exit(TIMEOUT)
         assert "supports at most level 1" in process.read_log_tail(1)
+
+
+@pytest.mark.parametrize("repetition", range(5))
+def test_first_table_of_a_cluster_has_its_feature_level(start_cluster, repetition):
+    cluster = start_cluster(master_count=1, tserver_count=3)
+    with cluster.connect() as client:
+        client.create_table("rows", SIMPLE_SCHEMA, ["id"])
+        for process in cluster.list_processes("tserver"):
+            assert read_metrics(process.http_address)["feature_level"] == LATEST_LEVEL
 
 
 def test_new_cluster_refuses_a_server_of_an_earlier_level(start_cluster):

@@ -9,6 +9,7 @@
 #include "schema/column_batch.h"
 #include "schema/partition_schema.h"
 #include "schema/row.h"
+#include "schema/row_condition.h"
 #include "schema/scan_spec.h"
 #include "schema/schema_alteration.h"
 #include "schema/write_batch.h"
@@ -16,7 +17,7 @@
 namespace nyala::schema {
 namespace {
 
-SchemaRef CreateSchema() {
+SchemaRef CreateSchema(const std::vector<std::string>& atomic_key_columns = {}) {
   return *Schema::Create({{"name", {TypeKind::kString}},
                           {"part", {TypeKind::kInt8}},
                           {"count", {TypeKind::kInt16}, false},
@@ -24,21 +25,24 @@ SchemaRef CreateSchema() {
                           {"ratio", {TypeKind::kFloat32}},
                           {"note", {TypeKind::kString}},
                           {"data", {TypeKind::kBinary}, true, "default"}},
-                         {"name", "part"});
+                         {"name", "part"}, /*version_column=*/"", atomic_key_columns);
 }
 
 void ParseWriteBatch(const Schema& schema, std::string_view input) {
   WriteBatchReader reader(schema, input);
   for (WriteRow row; reader.ReadRow(row);) {
-    if (!KeyDecoder(schema).Validate(row.key).ok() || !ValidateWriteValue(schema, row).ok()) {
-      continue;
-    }
-    if (row.operation == Operation::kDelete) continue;
+    if (row.IsGroup()) ValidateGroup(schema, row).IgnoreError();
+  }
+  VisitWriteRows(schema, input, [&](const WriteRow& row) {
+    if (!KeyDecoder(schema).Validate(row.key).ok() || !ValidateWriteValue(schema, row).ok()) return;
+    MatchesCondition(schema, row.condition, std::nullopt);
+    if (row.operation == Operation::kDelete) return;
+    MatchesCondition(schema, row.condition, row.value);
     NYALA_CHECK(DecodeRow(schema, row.key, row.value).ok());
     std::string converted;
     RowConverter(schema, schema).AppendConverted(row.value, converted);
     NYALA_CHECK(converted == row.value, "a valid row value is not canonical");
-  }
+  });
 }
 
 void ParseColumnBatch(std::string_view input) {
@@ -75,7 +79,7 @@ void ParseInput(std::string_view input) {
   ByteReader reader(input);
   const auto parser = reader.ReadFixed<uint8_t>() % 6;
   input = reader.remaining();
-  if (parser == 0) ParseWriteBatch(*schema, input);
+  if (parser == 0) ParseWriteBatch(*CreateSchema({"name"}), input);
   if (parser == 1) ParseColumnBatch(input);
   if (parser == 2) ParseScanSpec(*schema, input);
   if (parser == 3) ParsePartitionSchema(*schema, input);

@@ -1,11 +1,12 @@
 // Fuzzes the segment parsers behind the checksums: the input supplies the pages of a segment whose
 // checksums are right, which is then scanned, joined with newer data and looked up. It also
-// supplies an index and a block directory. Any answer is acceptable; a crash or a sanitizer report
-// is not.
+// supplies an index, a block directory, and a snapshot with delete vectors. Any answer is
+// acceptable; a crash or a sanitizer report is not.
 #include <cstdint>
 
 #include "base/checksum.h"
 #include "storage/scan/compiled_scan.h"
+#include "storage/segment/delete_vector_format.h"
 #include "storage/segment/segment_index.h"
 #include "storage/tablet_contents.h"
 #include "storage/tablet_view.h"
@@ -59,7 +60,18 @@ SegmentRef BuildSegment(ByteReader& input, const schema::Schema& schema, Segment
     block.fingerprints =
         AppendRange(std::string(block.row_count * sizeof(Fingerprint), '\0'), extent);
   }
-  block.filter = AppendRange(std::string(8, '\xff'), extent);
+  // The input supplies one row group, and the table entries of others.
+  std::string table;
+  if (const std::string_view group = input.ReadLengthPrefixed(); !group.empty()) {
+    const ByteRange range = AppendRange(group, extent);
+    AppendVarint(table, range.offset, /*prefix_size=*/0, /*separator_size=*/0, range.size);
+    AppendFixed(table, range.checksum);
+    table.append(input.ReadLengthPrefixed());
+  }
+  block.row_group_table_size = table.size();
+  if (!table.empty() || block.row_count % 3 == 0) {
+    block.filter = AppendRange(std::string(8, '\xff') + table, extent);
+  }
   block.directory = AppendRange(directory.Encode(), extent);
   index.blocks.push_back(block);
   const ByteRange index_range = AppendRange(index.Encode(), extent);
@@ -105,7 +117,8 @@ void ReadSegment(ByteReader& input, uint8_t flags) {
   view.ScanPage({{*kSchema, {}}, "", 1}, row_counter).status().IgnoreError();
   view.ComputeRowChecksum(*kSchema).status().IgnoreError();
   const std::string key = "k";
-  view.LookUpRows({&key, 1}).status().IgnoreError();
+  // The third lookup caches the pages, and the fourth uses them.
+  for (int count = 0; count < 4; ++count) view.LookUpRows({&key, 1}).status().IgnoreError();
 }
 
 void DecodeIndex(ByteReader& input) {
@@ -116,13 +129,37 @@ void DecodeIndex(ByteReader& input) {
     BlockDirectory::Decode(input.remaining(), *index, index->blocks[0]);
 }
 
+void ReadDeleteVectors(ByteReader& input) {
+  const BlockEntry blocks[] = {{"a", "b", 1U + input.ReadFixed<uint8_t>()},
+                               {"c", "d", 1U + input.ReadFixed<uint8_t>()}};
+  std::string bytes;
+  std::string bitmaps(input.ReadLengthPrefixed());
+  AppendPositionedRange(AppendRange(input.ReadLengthPrefixed(), bytes), bitmaps);
+  const ByteRange group = AppendRange(bitmaps, bytes);
+  const ExtentRef extent = std::make_shared<MemoryExtent>(std::move(bytes));
+  DeleteVectorReader reader(
+      std::make_shared<StoredDeleteVectors>(StoredDeleteVectors{100, extent, {group}}), blocks);
+  for (const BlockEntry& block : blocks) {
+    PodBuffer<uint8_t> mask(block.row_count);
+    if (const auto vector = reader.ReadVector(block, 50); vector.ok()) {
+      vector->MaskRows(50, mask.data());
+    }
+  }
+  std::atomic<uint64_t> next_cache_id = 1;
+  DecodeSnapshot({std::string(input.remaining()), {extent, extent}}, next_cache_id)
+      .status()
+      .IgnoreError();
+}
+
 }  // namespace
 }  // namespace nyala::storage
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   nyala::ByteReader input({reinterpret_cast<const char*>(data), size});
   const auto flags = input.ReadFixed<uint8_t>();
-  if ((flags & 4) != 0) {
+  if ((flags & 6) == 6) {
+    nyala::storage::ReadDeleteVectors(input);
+  } else if ((flags & 4) != 0) {
     nyala::storage::DecodeIndex(input);
   } else {
     nyala::storage::ReadSegment(input, flags);

@@ -10,7 +10,7 @@ from random import Random
 
 import nyala
 from history.recording import Recorder
-from history.workloads import bulk, creation, names, ranges, rows
+from history.workloads import bulk, creation, groups, names, ranges, rows, splits
 from history.workloads.context import Context
 from history.workloads.ddl import DdlWorkload
 from history.workloads.typed import TypedWorkload
@@ -32,13 +32,15 @@ def run_workload(context: Context, workload, random: Random) -> None:
 def list_small_call_workloads(context: Context) -> list:
     functions = [rows.run_register_workload] * REGISTER_THREAD_COUNT
     functions += [rows.run_read_probe, rows.run_write_probe, rows.run_scan_workload]
-    functions.append(rows.run_serial_read_workload)
+    functions += [rows.run_serial_read_workload, groups.run_group_workload]
     functions += [bulk.run_bulk_workload, creation.run_creation_workload, names.run_names_workload]
     for index in range(SEQUENCE_THREAD_COUNT):
         writer_index = context.process_index * SEQUENCE_THREAD_COUNT + index
         functions.append(functools.partial(rows.run_sequence_workload, writer_index=writer_index))
     if context.process_index == 0:
         functions += [ranges.run_layout_workload, ranges.run_rolling_workload]
+    if context.process_index <= 1:
+        functions.append(splits.run_split_workload)
     ddl_workload = DdlWorkload(context)
     workloads = [functools.partial(function, context) for function in functions]
     return [*workloads, ddl_workload.run_changes, ddl_workload.run_observer]

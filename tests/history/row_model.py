@@ -1,7 +1,7 @@
 """The documented meaning of the five write operations, for one row.
 
 A state is None for a missing row, or [number, text, counter]. linearizability/row_model.go is the
-same model in Go.
+same model in Go, with conditions and atomic groups.
 """
 
 COLUMN_NAMES = ("number", "text", "counter")

@@ -13,7 +13,7 @@ from random import Random
 import nyala
 from history.client_process import ANALYTICS_PROCESS_NAME, TYPED_PROCESS_NAME
 from history.recording import Recorder, load_history, read_clock
-from history.workloads import bulk, creation, ddl, rows, typed
+from history.workloads import bulk, creation, ddl, groups, rows, typed
 from history.workloads.context import RESOLUTION_TIMEOUT_SECONDS, Context, RecordedTable
 
 CONVERGENCE_TIMEOUT_SECONDS = 120
@@ -75,6 +75,7 @@ class Session:
             }
             rows.create_tables(client, table_prefix, layout)
             bulk.create_table(client, table_prefix, layout)
+            groups.create_table(client, table_prefix, layout)
             typed.create_table(client, table_prefix)
         for index, name in enumerate(options.list_client_names()):
             arguments = self._settings | {
@@ -121,6 +122,7 @@ class Session:
                 for scan in random.sample(candidates, min(len(candidates), FINAL_REPETITION_COUNT)):
                     events.append(table.scan_rows(scan["key_range"], scan["timestamp"], 60))
             bulk.record_final_blocks(context)
+            groups.record_final_groups(context)
             typed.record_final_rows(context, self.options.output_directory)
             creation.record_creation(context, creation.FINAL_TABLE_NAME, 60)
             is_complete = all(event["outcome"] == "ok" for event in events)

@@ -29,6 +29,21 @@ def make_scan(table, start, timestamp, state, requested_timestamp=None):
     return make_event("scan", start, table=table, requested_timestamp=requested_timestamp, **fields)
 
 
+def make_group_write(start, *steps, rejections=()):
+    """Each step is (kind, item, number, expected number or None)."""
+    step_fields = [
+        {"kind": kind, "item": item, "values": {"number": number}}
+        | {"expected": expected and {"number": expected}}
+        for kind, item, number, expected in steps
+    ]
+    return make_event("group_write", start, key=1, steps=step_fields, rejections=rejections)
+
+
+def list_read_steps(*numbers):
+    states = [number and [number, None, 0] for number in numbers]
+    return [{"kind": "read", "item": item, "state": state} for item, state in enumerate(states)]
+
+
 def make_ddl_write(version, range_index, column_version, outcome):
     fields = {"version": version, "range_index": range_index, "column_version": column_version}
     return make_event("ddl_write", 300, table_id="t", outcome=outcome, **fields)
@@ -52,6 +67,17 @@ def make_valid_events():
         "repeated_scan": make_scan("registers", 90, 1080, [2, "b", 5], 1080),
         "aggregate": make_scan("registers", 95, 1080, [])
         | {"type": "aggregate", "rows": [[1, 1, 5, 2]]},
+        "failed_claim": make_write("registers", 92, "update", number=3)
+        | {"expected": {"number": 1}, "rejections": [[0, "CONDITION_FAILED"]]},
+        "group_insert": make_group_write(10, ("insert", 0, 1, None), ("insert", 1, 2, None)),
+        "concurrent_group_read": make_event("group_read", 12, key=1, steps=list_read_steps(1, 2)),
+        "rejected_group": make_group_write(
+            20,
+            ("update", 0, 3, None),
+            ("update", 1, 4, 9),
+            rejections=[[0, "NOT_WRITTEN"], [1, "CONDITION_FAILED"]],
+        ),
+        "group_read": make_event("group_read", 30, key=1, steps=list_read_steps(1, 2)),
         "register_delete": make_write("registers", 100, "delete"),
         "get_after_delete": make_get("registers", 110, None),
         # The first three are pipelined.
@@ -118,6 +144,11 @@ ANOMALIES = {
         ("read_of_a_future_write", "register_get", {"states": [[2, "b", 5]]}),
         ("observed_write_disappears", "register_scan", {"rows": [[1, 2, "a", 5]]}),
         ("lost_row", "register_scan", {"rows": []}),
+        ("ignored_condition", "failed_claim", {"rejections": []}),
+        ("true_condition_fails", "failed_claim", {"expected": {"number": 2}}),
+        ("half_a_group", "concurrent_group_read", {"steps": list_read_steps(1, None)}),
+        ("rejected_group_has_an_effect", "group_read", {"steps": list_read_steps(3, 2)}),
+        ("group_ignores_its_condition", "rejected_group", {"rejections": []}),
         ("unwritten_row", "register_scan", {"rows": [[1, 2, "b", 5], [2, 2, "b", 5]]}),
         ("deleted_row_returns", "get_after_delete", {"states": [[2, "b", 5]]}),
         ("unavailable_write_applied", "abandoned_upsert", {"outcome": "unavailable"}),

@@ -6,6 +6,8 @@ import sys
 import warnings
 from pathlib import Path
 
+import pytest
+
 from history.checkers import check_history
 from history.checkers.statistics import compute_statistics
 from history.faults.injector import FAULT_NAMES, NAMESPACE_FAULT_NAMES
@@ -14,6 +16,8 @@ from history.recording import load_history
 TESTS_DIRECTORY = Path(__file__).parent.parent
 
 
+# The faults run one after another, which takes 8 to 9 minutes beside a build.
+@pytest.mark.timeout(1200)
 def test_history_under_faults(tmp_path):
     output_directory = tmp_path / "history"
     client_count = 2 if len(os.sched_getaffinity(0)) < 4 else 4
@@ -37,6 +41,9 @@ def test_history_under_faults(tmp_path):
         assert call_counts[name] >= 20, call_counts
     for name in ("typed_write_ok", "typed_read_ok", "creation_ok", "creation_refused"):
         assert call_counts[name] >= 2, call_counts
+    for name in ("condition_applied", "condition_rejected", "group_applied", "group_rejected"):
+        assert call_counts[name] >= 5, call_counts
+    assert call_counts["split_ok"] >= 5, call_counts
     assert call_counts["aggregate"] >= 2, call_counts
     for name in ("row_count", "get_by_sql", "range_read_scan", "range_read_rolling"):
         assert call_counts[name] >= 1, call_counts

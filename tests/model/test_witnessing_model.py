@@ -1,12 +1,7 @@
 """Checks witnessing.pml exhaustively with Spin, and shows that each of its rules is needed."""
 
-import re
-import subprocess
-from pathlib import Path
-
 import pytest
 
-MODEL_PATH = Path(__file__).with_name("witnessing.pml")
 DEFAULT_PARAMETERS = {
     "BOOT_COUNT": 3,
     "VOTER_COUNT": 3,
@@ -66,26 +61,13 @@ CLUSTERS = {
 DURABILITY, REPAIR, READ = "is_acknowledged", "is_probed", "is_read_superseded"
 
 
-def find_violation(directory, cluster_name, **macros):
-    """Returns the text of the violated assertion, or None after a complete search."""
-    parameters = DEFAULT_PARAMETERS | CLUSTERS[cluster_name] | macros
-    definitions = [f"-D{name}={value}" for name, value in parameters.items()]
-    for command in (
-        ["spin", *definitions, "-a", MODEL_PATH],
-        ["cc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c"],
-        ["./pan", "-w22"],
-    ):
-        output = subprocess.check_output(command, cwd=directory, text=True)
-    if violation := re.search(r"pan:1: (.*)", output):
-        return violation[1]
-    assert "errors: 0" in output and "too small" not in output and "not completed" not in output
-    print(re.search(r"\d+ states, stored", output)[0])
-    return None
+def find_violation(search_model, cluster_name, **macros):
+    return search_model("witnessing.pml", DEFAULT_PARAMETERS | CLUSTERS[cluster_name] | macros)
 
 
 @pytest.mark.parametrize("cluster_name", CLUSTERS)
-def test_rule_holds(tmp_path, cluster_name):
-    assert find_violation(tmp_path, cluster_name) is None
+def test_rule_holds(search_model, cluster_name):
+    assert find_violation(search_model, cluster_name) is None
 
 
 @pytest.mark.parametrize(
@@ -104,8 +86,8 @@ def test_rule_holds(tmp_path, cluster_name):
         ("READ_USES_EARLIER_ANSWERS", "reads_on_four_machines", READ),
     ],
 )
-def test_weakened_rule_fails(tmp_path, weakening, cluster_name, expected_assertion):
-    violation = find_violation(tmp_path, cluster_name, **{f"WEAKENED_{weakening}": 1})
+def test_weakened_rule_fails(search_model, weakening, cluster_name, expected_assertion):
+    violation = find_violation(search_model, cluster_name, **{f"WEAKENED_{weakening}": 1})
     assert violation is not None and expected_assertion in violation
 
 
@@ -118,5 +100,5 @@ def test_weakened_rule_fails(tmp_path, weakening, cluster_name, expected_asserti
         ("one_of_three_lost", {"WEAKENED_LOST_WITNESS_RETURNS": 1}),
     ],
 )
-def test_documented_limit_of_lost_witnesses_is_real(tmp_path, cluster_name, macros):
-    assert DURABILITY in find_violation(tmp_path, cluster_name, **macros)
+def test_documented_limit_of_lost_witnesses_is_real(search_model, cluster_name, macros):
+    assert DURABILITY in find_violation(search_model, cluster_name, **macros)

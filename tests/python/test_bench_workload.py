@@ -15,6 +15,10 @@ def test_workload_file_has_its_shape(path):
     workload = load_workload(path)
     tablet_count = sum(table.tablet_count for table in workload.tables.values())
     assert workload.description
+    if path == WORKLOAD_DIRECTORY / "sustained" / "local.toml":
+        # Whole buckets give 4 servers 1,997 replicas each, instead of 2,000.
+        assert (workload.cluster.tserver_count, tablet_count) == (4, 2663)
+        return
     assert workload.cluster.tserver_count == {
         "customer": 300,
         "wide": 3000,

@@ -35,12 +35,27 @@ def test_example_builds_with_find_package_and_runs(prefix, tmp_path, shared_clus
     assert output == read_examples("cpp-client.md", "text")
 
 
-def test_c_example_runs_without_leaks(prefix, tmp_path, shared_cluster, client, table_name):
-    table = client.create_table(table_name, SIMPLE_SCHEMA, ["id"])
-    source, program = tmp_path / "example.c", tmp_path / "example"
-    source.write_text(read_examples("c-interface.md", "c"))
+def build_c_example(page, prefix, directory):
+    source, program = directory / "example.c", directory / "example"
+    source.write_text(read_examples(page, "c"))
     options = ["-std=c11", "-pedantic", "-Wall", "-Werror", "-fsanitize=leak"]
     paths = [f"-I{prefix}/include", f"-L{prefix}/lib", f"-Wl,-rpath,{prefix}/lib"]
     run_command("cc", source, "-o", program, *options, *paths, "-lnyala_c")
+    return program
+
+
+def test_c_example_runs_without_leaks(prefix, tmp_path, shared_cluster, client, table_name):
+    table = client.create_table(table_name, SIMPLE_SCHEMA, ["id"])
+    program = build_c_example("c-interface.md", prefix, tmp_path)
     assert run_command(program, shared_cluster.masters, table_name) == "7\n"
     assert table.get({"id": 7})["name"] == "Durban"
+
+
+def test_c_change_stream_runs_without_leaks(prefix, tmp_path, shared_cluster, client, table_name):
+    table = client.create_table(table_name, SIMPLE_SCHEMA, ["id"])
+    start = table.insert([{"id": 1}]).timestamp
+    insert_timestamp = table.insert([{"id": 7}]).timestamp
+    end = table.delete([{"id": 7}]).timestamp
+    program = build_c_example("change-streams.md", prefix, tmp_path)
+    output = run_command(program, shared_cluster.masters, table_name, start, end)
+    assert output == f"7 {insert_timestamp}\n7 {end}\n"

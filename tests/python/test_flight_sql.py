@@ -18,23 +18,11 @@ from nyala.executables import get_version
 from nyala.flight.messages import create_message, pack_message
 from nyala.sql.preparation import bind_parameters
 from support.examples import read_examples
+from support.flight import run_server
 from support.tables import assert_same_rows, create_all_types_table
 
 TABLE_NAME = "flight_values"
 ENDLESS_QUERY = "SELECT * FROM range(1000000000000000)"
-
-
-@contextlib.contextmanager
-def run_server(masters, *arguments):
-    command = [sys.executable, "-m", "nyala", "serve", "--listen", "127.0.0.1:0"]
-    with subprocess.Popen(
-        [*command, "--masters", masters, *arguments], stdout=subprocess.PIPE, text=True
-    ) as process:
-        try:
-            yield process.stdout.readline().strip()
-        finally:
-            process.terminate()
-    assert process.returncode == 0
 
 
 @pytest.fixture(scope="module")

@@ -255,7 +255,7 @@ def small_pool(shared_cluster, monkeypatch):
     monkeypatch.setattr(worker_pool, "UNREAD_RESULT_TIMEOUT_SECONDS", 3600)
     pool = worker_pool.WorkerPool(shared_cluster.masters, "")
     yield pool
-    while worker := pool._take_idle_worker():
+    while worker := pool._take_idle_worker(None):
         worker.stop()
 
 

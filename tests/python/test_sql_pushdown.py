@@ -3,6 +3,7 @@
 NYALA_SQL_SEEDS=N runs N seeds of each kind of random statement instead of one.
 """
 
+import itertools
 import math
 import os
 import random
@@ -168,7 +169,11 @@ def test_random_statements(engines, kind, clauses, seed):
             "SELECT floor(wide / 2) * 2, count(*) FROM facts GROUP BY 1",
             "group by: floor((wide / 2.0))",
         ),
+        ("SELECT count(*) FROM labels l LEFT JOIN facts f ON l.id = f.id WHERE 1 > 2", "filter:"),
         ("SELECT count(*) FROM (FROM facts LIMIT 7)", "limit: 7"),
+        ("SELECT id FROM facts WHERE 1 = 1 AND id > 5 ORDER BY id LIMIT 5", "order by: id"),
+        ("SELECT count(*) FROM (FROM facts WHERE true LIMIT 7)", "limit: 7"),
+        ("SELECT count(*), max(id) FROM facts WHERE 1 = 0", "aggregates: count(*)"),
         ("SELECT f.id FROM facts f JOIN labels l USING (id) WHERE l.id < 2", "filter: id IN ("),
         ("SELECT id FROM facts JOIN (VALUES (1), (5)) v(key) ON id = key", "filter: id IN (1, 5)"),
         (
@@ -197,6 +202,9 @@ def test_servers_evaluate_ordinary_statements(engines, statement, expected_claus
         "SELECT count(*) FROM facts f WHERE tiny > (SELECT median(tiny) FROM labels "
         "WHERE id < f.id)",
         "SELECT count(*) FROM facts NATURAL JOIN labels",
+        "SELECT count(*) FROM labels l FULL JOIN facts f ON l.id = f.id WHERE NULL",
+        "SELECT id FROM facts WHERE (tiny, id) > (3, 100)",
+        "SELECT id FROM facts WHERE (id, id) < (100, NULL)",
         "SELECT count(*) FROM facts WHERE label = 'A' COLLATE NOCASE",
         "WITH facts AS (SELECT 5 AS id) SELECT count(*) FROM facts WHERE id > 1",
         "SELECT id, count(*) OVER () FROM facts ORDER BY id LIMIT 2",
@@ -207,6 +215,30 @@ def test_servers_evaluate_ordinary_statements(engines, statement, expected_claus
 def test_duckdb_evaluates_what_partial_results_would_change(engines, statement):
     assert_same_result(engines, statement)
     assert "from facts" not in explain_servers(engines[0], statement)
+
+
+def test_servers_evaluate_keyset_pagination(engines):
+    client, connection = engines
+    connection.execute(
+        "CREATE TABLE entries AS SELECT (i % 7)::TINYINT AS a, (i % 11)::VARCHAR AS b, "
+        "TIMESTAMP '2027-01-01' + INTERVAL (i) HOUR AS c FROM range(500) r(i)"
+    )
+    rows = connection.sql("FROM entries").to_arrow_table()
+    client.create_table("entries", rows.schema, ["a", "b", "c"], hash_buckets=3).insert(rows)
+    pairs = [
+        ("a, b", "3, '5'"),
+        ("A, c", "2.5, DATE '2027-01-09'"),
+        ("b, a", "'10', 300"),
+        ("a, b, c", "3, '3', TIMESTAMP '2027-01-04 08:00:00'"),
+    ]
+    for (columns, bounds), operator in itertools.product(pairs, ["<", "<=", ">", ">="]):
+        for condition in [
+            f"({columns}) {operator} ({bounds})",
+            f"NOT ({bounds}) {operator} ({columns})",
+        ]:
+            statement = f"FROM entries WHERE {condition} ORDER BY a, b, c LIMIT 499"
+            assert_same_result(engines, statement)
+            assert "order by: a, b, c" in explain_servers(client, statement)
 
 
 def test_decimal_overflow_is_an_error(engines):

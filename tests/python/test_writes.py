@@ -15,6 +15,7 @@ import pyarrow as pa
 import pytest
 
 import nyala
+from nyala.table import MAX_CACHED_READER_COUNT
 from support.tables import (
     ALL_TYPES_SCHEMA,
     SIMPLE_SCHEMA,
@@ -120,6 +121,17 @@ def test_unknown_column_refuses_the_write(table, rows):
     with pytest.raises(nyala.InvalidArgument, match="colour"):
         table.upsert(rows)
     assert list_rows(table) == []
+
+
+def test_writes_with_more_column_sets_than_the_cache_holds(client, table_name):
+    names = [f"column_{index}" for index in range(MAX_CACHED_READER_COUNT + 1)]
+    schema = pa.schema([(name, pa.int64()) for name in ["id", *names]])
+    table = client.create_table(table_name, schema, ["id"])
+    for offset in (0, 1000):
+        values = {name: offset + index for index, name in enumerate(names)}
+        for name, value in values.items():
+            table.upsert([{"id": 1, name: value}])
+        assert table.get({"id": 1}) == {"id": 1} | values
 
 
 @pytest.mark.parametrize("rows", [5, "text", {"id": 1}, [1], pa.array([1])])

@@ -6,6 +6,8 @@ from decimal import Decimal
 
 import pyarrow as pa
 
+import nyala
+
 SIMPLE_SCHEMA = pa.schema([("id", pa.int64()), ("name", pa.string()), ("count", pa.int32())])
 
 FLOATS = [0.0, -0.0, 1.5, -2.25, 1.0, math.nan, math.inf, -math.inf]
@@ -72,3 +74,12 @@ def assert_same_rows(actual, expected, key="id"):
     for name, data_type in zip(actual.schema.names, actual.schema.types, strict=True):
         comparable_type = pa.string() if pa.types.is_floating(data_type) else data_type
         assert actual[name].cast(comparable_type) == expected[name].cast(comparable_type), name
+
+
+def list_error_codes(write, *arguments, **options):
+    """Calls `write`, and returns the code of each rejected row by its index."""
+    try:
+        write(*arguments, **options)
+    except nyala.RowErrors as error:
+        return {each.index: each.code for each in error.errors}
+    return {}

@@ -83,7 +83,7 @@ def measure_period(
         "server_cores": increases[CPU_SECONDS] / seconds,
         "elections": increases["elections_started_total"],
         "sync_ms": 1e3 * increases["wal_sync_seconds_total"] / max(increases["wal_syncs_total"], 1),
-        "delayed_flushes": increases["storage_delayed_flushes_total"],
+        "paced_writes": increases["writes_paced_total"],
         "segments_per_replica": totals["tablet_segments"] / max(totals["tablet_replicas"], 1),
         "disk_gb": totals["disk_stored_bytes"] / 1e9,
         "log_gb": totals["wal_retained_bytes"] / 1e9,

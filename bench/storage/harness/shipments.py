@@ -69,6 +69,7 @@ class Shipments:
     ) -> None:
         if tablet_count > 1:
             options |= {"hash_columns": ["account_id"], "hash_buckets": tablet_count}
+        options.setdefault("auto_split", False)
         self.table = client.create_table(name, SCHEMA, ["account_id", "shipment_id"], **options)
         self.versions = np.zeros(max_row_count, np.int64)
         self.row_count = 0

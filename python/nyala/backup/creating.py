@@ -25,7 +25,7 @@ from nyala.dropped_ranges import is_dropped_range_error
 from nyala.errors import DEFAULT_TIMEOUT, Error, InvalidArgument, Unavailable
 from nyala.files.definitions import list_range_hash_buckets
 from nyala.files.exporting import write_parquet
-from nyala.scan import Scan
+from nyala.scan import Scan, get_token_partition
 
 DROP_POLL_INTERVAL = 0.2
 
@@ -71,13 +71,13 @@ def create_backup(
     for name, table in backup.tables.items():
         tablet_ids = select_tablets(table.planned_tablets, shard)
         table.parts = map_tablets(functools.partial(get_part, name), tablet_ids, job_count)
+        if shard is None:
+            _remove_dropped_ranges(table)
         table.planned_tablets = {}
     stored_plan = archive.find_intact_plan(backup.number)
     if stored_plan is None or stored_plan.plan_id != backup.plan_id:
         raise Error(f"backup {backup.number} was deleted or planned again while it was written")
     if shard is None:
-        for table in backup.tables.values():
-            _remove_dropped_ranges(table)
         archive.write_manifest(backup)
     return backup
 
@@ -188,13 +188,18 @@ def _write_file(scan: Scan, archive: Archive, number: int, tablet_id: int) -> Pa
 
 def _wait_for_drop(client: Client, table: TableBackup, tablet_id: int) -> bool:
     """A dropped tablet refuses scans a moment before it leaves the catalog."""
+    partition = get_token_partition(table.planned_tablets[tablet_id].scan_token)
     deadline = time.monotonic() + DEFAULT_TIMEOUT
     while time.monotonic() < deadline:
         names = [each.name for each in client.describe_tables() if each.table_id == table.table_id]
         if not names:
             return False
-        tablets = client.open_table(names[0]).list_tablets()
-        if all(tablet["tablet_id"] != tablet_id for tablet in tablets):
+        tablets = client.open_table(names[0])._native.list_tablets(DEFAULT_TIMEOUT)
+        # Its descendants have its root, and a range that was added again has a later one.
+        if not any(
+            each["partition"] == partition and each["root_tablet_id"] <= tablet_id
+            for each in tablets
+        ):
             return True
         time.sleep(DROP_POLL_INTERVAL)
     return False
@@ -202,11 +207,15 @@ def _wait_for_drop(client: Client, table: TableBackup, tablet_id: int) -> bool:
 
 def _remove_dropped_ranges(table: TableBackup) -> None:
     """A range is in the backup with all of its buckets, or not at all."""
-    parts = iter(table.parts.items())
+    parts_by_range: dict[bytes, dict[int, Part]] = {}
+    for tablet_id, part in table.parts.items():
+        range_start, _ = get_token_partition(table.planned_tablets[tablet_id].scan_token)
+        parts_by_range.setdefault(range_start, {})[tablet_id] = part
     bucket_counts = list_range_hash_buckets(table.definition)
     kept_ranges, kept_counts, kept_parts = [], [], {}
-    for bounds, bucket_count in zip(table.definition["ranges"], bucket_counts, strict=True):
-        range_parts = dict(itertools.islice(parts, bucket_count))
+    for bounds, bucket_count, range_parts in zip(
+        table.definition["ranges"], bucket_counts, parts_by_range.values(), strict=True
+    ):
         if any(part.was_dropped for part in range_parts.values()):
             table.dropped_ranges.append(bounds)
         else:
@@ -216,6 +225,6 @@ def _remove_dropped_ranges(table: TableBackup) -> None:
     table.definition |= {
         "ranges": kept_ranges,
         "range_hash_buckets": kept_counts,
-        "tablet_count": len(kept_parts),
+        "tablet_count": sum(kept_counts),
     }
     table.parts = kept_parts

@@ -10,13 +10,14 @@ from nyala.backup.archive import PLAN_NAME, Archive
 from nyala.backup.reading import TableReader
 from nyala.backup.records import Backup, TableBackup, TabletPlan
 from nyala.backup.restoring import RESTORE_TABLE_PATTERN
+from nyala.backup.split_keys import store_split_keys
 from nyala.client import Client
 from nyala.description import TableDescription
 from nyala.dropped_ranges import is_dropped_range_error
 from nyala.errors import Error, InvalidArgument, NotFound, Unavailable
 from nyala.expressions import Aggregate, AggregateFunction, Expression, Kind, Query
 from nyala.files.definitions import export_definition
-from nyala.scan import LocalSteps
+from nyala.scan import LocalSteps, replace_token_bounds
 from nyala.table import Table
 
 RESTART_ADVICE = "pass --restart to leave the unfinished backup and begin a new one"
@@ -113,6 +114,8 @@ def _plan_new_backup(
         result = plan.tables[name] = _plan_table(table, plan.timestamp, base)
         for tablet_id in result.planned_tablets.keys() - first_tablet_ids:
             _check_new_tablet(client, result.planned_tablets[tablet_id])
+        if len(result.planned_tablets) > result.definition["tablet_count"]:
+            store_split_keys(table, result.definition)
         ranges = set(map(repr, result.definition["ranges"]))
         result.dropped_ranges = [each for each in first_ranges[name] if repr(each) not in ranges]
         if result.base_number is not None:
@@ -199,13 +202,22 @@ def _plan_table_version(
     result.planned_tablets = {
         tablet_id: TabletPlan(
             scan_token=token,
-            deletion_token=deletion_tokens.get(tablet_id),
-            checksum_token=checksum_tokens.get(tablet_id),
-            change_token=change_tokens.get(tablet_id),
+            deletion_token=_derive_token(deletion_tokens, token),
+            checksum_token=_derive_token(checksum_tokens, token),
+            change_token=_derive_token(change_tokens, token),
         )
         for tablet_id, token in scan_tokens.items()
     }
     return result
+
+
+def _derive_token(tokens: dict[int, bytes], scan_token: bytes) -> bytes | None:
+    """Returns a token of the scan of `tokens` for the tablet of `scan_token`.
+
+    A tablet may have split between the two scans, so `tokens` need not have one for it.
+    """
+    token = next(iter(tokens.values()), None)
+    return token and replace_token_bounds(token, scan_token)
 
 
 def _create_checksum_query(schema: pa.Schema) -> Query:

@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import functools
 import hashlib
+import os
 import re
 from collections.abc import Mapping
 from datetime import UTC, date, datetime
@@ -20,13 +21,16 @@ from nyala.backup.oversized_rows import (
 from nyala.backup.parts import DEFAULT_JOB_COUNT, Shard, map_tablets, select_tablets
 from nyala.backup.reading import TableReader
 from nyala.backup.records import Backup
+from nyala.backup.split_keys import restore_splits
 from nyala.client import Client
 from nyala.description import Range, RollingRanges
 from nyala.errors import AlreadyExists, Error, InvalidArgument, NotFound, RowErrors
 from nyala.files.definitions import create_table_from_definition, import_rolling_ranges
 from nyala.table import Table
 
-RESTORE_TABLE_PATTERN = re.compile(r"_restore_[0-9a-f]{12}(_|$)")
+# Leaves space for the rest of a staging name, even with four bytes per character.
+MAX_NAMESPACE_LENGTH = 48
+RESTORE_TABLE_PATTERN = re.compile(r"(?s:.*\.)?_restore_[0-9a-f]{12}(_|$)")
 # A row says that a tablet of the backup is loaded into the staging table with that ID.
 PROGRESS_SCHEMA = pa.schema([("table_id", pa.string()), ("tablet_id", pa.string())])
 NEWEST_BACKUP_MARKER = "newest backup"  # For the progress table itself: no number was given.
@@ -140,9 +144,11 @@ def _read_manifest(archive: Archive, number: int | None) -> Backup:
 
 
 def _get_progress_name(backup: Backup, new_names: Mapping[str, str] | None) -> str:
-    pairs = new_names.items() if new_names else ((name, name) for name in backup.tables)
-    digest = hashlib.sha256(repr((backup.timestamp, sorted(pairs))).encode())
-    return f"_restore_{digest.hexdigest()[:12]}"
+    """Starts with the new names' namespace, such as "billing.", which a grant may require."""
+    names = new_names or {name: name for name in backup.tables}
+    digest = hashlib.sha256(repr((backup.timestamp, sorted(names.items()))).encode())
+    prefix = os.path.commonprefix(list(names.values()))[:MAX_NAMESPACE_LENGTH]  # noqa: RUF071
+    return f"{prefix[: prefix.rfind('.') + 1]}_restore_{digest.hexdigest()[:12]}"
 
 
 def _find_unfinished_number(
@@ -183,6 +189,7 @@ def _load_table(
     def load_missing_tablets() -> Table:
         table = client.open_table(staging_name)
         _record_progress(progress, table, "")  # Identifies the table even if it has no tablet.
+        restore_splits(table, reader.table.definition)
         loaded_ids = _list_loaded_tablets(progress, table)
         tablet_ids = select_tablets(reader.table.parts, shard)
         missing_ids = [each for each in tablet_ids if str(each) not in loaded_ids]

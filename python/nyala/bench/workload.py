@@ -42,6 +42,7 @@ class TableSpec(Section):
     hash_buckets: PositiveCount = 1
     row_bytes: Annotated[int, Field(ge=64, le=16384)] = 444
     typed_columns: bool = False
+    auto_split: bool = False
     history_retention: Positive = 86400
     preload_row_count: Count = 0
     writer_count: Annotated[int, Field(ge=0, le=10000)] = 0

@@ -14,6 +14,7 @@ from nyala.executables import get_version
 
 # Command NAME is the attribute NAME of the module nyala.cli.NAME, which is imported on first use.
 COMMAND_NAMES = [
+    "access",
     "backup",
     "bench",
     "cert",
@@ -22,6 +23,7 @@ COMMAND_NAMES = [
     "local",
     "master",
     "replica",
+    "replication",
     "serve",
     "sql",
     "table",

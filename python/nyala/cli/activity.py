@@ -25,6 +25,13 @@ CLIENT_HEADERS = {
     "scan_requests_per_second": "Scan requests/s",
     "bytes_per_second": "Bytes/s",
 }
+USAGE_HEADERS = {"load_percent": "Load, % of a core", "data_bytes": "Bytes"}
+RANKED_HEADERS = {
+    "server": {"address": "Server"},
+    "table": {"table": "Table"},
+    "tablet": {"tablet_id": "Tablet", "table": "Table"},
+}
+RANKED_COUNT = 10
 
 
 def _format_cell(value: str | float) -> str:
@@ -37,19 +44,36 @@ def _print_entries(entries: list[dict[str, Any]], headers: dict[str, str], noun:
     if not entries:
         click.echo(f"No {noun} is active.")
         return
-    rows = ([_format_cell(entry[key]) for key in headers] for entry in entries)
+    rows = (
+        [str(entry[key]) if key == "tablet_id" else _format_cell(entry[key]) for key in headers]
+        for entry in entries
+    )
     print_table(list(headers.values()), rows)
 
 
 @click.command("activity")
+@click.option(
+    "--sort",
+    "order",
+    type=click.Choice(["load", "size"]),
+    default="load",
+    show_default=True,
+    help="Of the servers, tables and tablets.",
+)
 @client_option
 @json_option
-def list_activity(client: Client, as_json: bool) -> None:
-    """List the heaviest running scans and clients."""
+def list_activity(client: Client, order: str, as_json: bool) -> None:
+    """List the heaviest servers, tables, tablets, running scans and clients."""
     activity = client.get_activity()
+    if order == "size":
+        for noun in RANKED_HEADERS:
+            activity[f"{noun}s"].sort(key=lambda entry: -entry["data_bytes"])
     if as_json:
         print_json(activity)
         return
+    for noun, headers in RANKED_HEADERS.items():
+        _print_entries(activity[f"{noun}s"][:RANKED_COUNT], headers | USAGE_HEADERS, noun)
+        click.echo()
     _print_entries(activity["scans"], SCAN_HEADERS, "scan")
     click.echo()
     _print_entries(activity["clients"], CLIENT_HEADERS, "client")

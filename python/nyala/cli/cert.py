@@ -73,7 +73,8 @@ def issue_certificate(directory: Path, **options: Any) -> None:
     description = certificates.describe_certificate(directory)
     click.echo(
         f"Created {directory} with the role {description['role']}, "
-        f"valid until {description['expires_at']}."
+        f"valid until {description['expires_at']}. Its serial number is "
+        f"{description['serial_number']}."
     )
 
 
@@ -81,7 +82,7 @@ def issue_certificate(directory: Path, **options: Any) -> None:
 @directory_argument
 @json_option
 def show_certificate(directory: Path, as_json: bool) -> None:
-    """Print the role and the expiry of the certificate in DIRECTORY."""
+    """Print the role, serial number and expiry of the certificate in DIRECTORY."""
     description = certificates.describe_certificate(directory)
     if as_json:
         print_json(description)

@@ -31,6 +31,13 @@ def local() -> None:
 @click.option("--masters", "master_count", type=click.IntRange(1), default=3, show_default=True)
 @click.option("--tservers", "tserver_count", type=click.IntRange(0), default=6, show_default=True)
 @click.option(
+    "--replicators",
+    "replicator_count",
+    type=click.IntRange(0),
+    default=0,
+    help="Processes that keep this cluster's standby tables up to date.",
+)
+@click.option(
     "--locations",
     "location_count",
     type=click.IntRange(1),
@@ -121,10 +128,17 @@ def restart_process(cluster: LocalCluster, name: str) -> None:
 
 @local.command("add")
 @directory_option
-@click.option("--tservers", "tserver_count", type=click.IntRange(1), required=True)
-def add_tservers(cluster: LocalCluster, tserver_count: int) -> None:
-    """Add tablet servers."""
-    for process in cluster.add_tservers(tserver_count):
+@click.option("--tservers", "tserver_count", type=click.IntRange(1))
+@click.option("--replicators", "replicator_count", type=click.IntRange(1))
+def add_processes(
+    cluster: LocalCluster, tserver_count: int | None, replicator_count: int | None
+) -> None:
+    """Add tablet servers or replicators."""
+    if not tserver_count and not replicator_count:
+        raise click.UsageError("pass --tservers or --replicators")
+    processes = cluster.add_tservers(tserver_count) if tserver_count else []
+    processes += cluster.add_replicators(replicator_count) if replicator_count else []
+    for process in processes:
         click.echo(f"{process.name} {process.address}")
 
 

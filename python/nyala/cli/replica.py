@@ -148,8 +148,14 @@ def _format_replica(replica: Report) -> list[object]:
         partition += f", from {replica['range_start']}"
     if replica["range_end"]:
         partition += f", below {replica['range_end']}"
+    if replica["key_start"]:
+        partition += f", keys from {replica['key_start']}"
+    if replica["key_end"]:
+        partition += f", keys below {replica['key_end']}"
     notes = {
         "dropped": replica["is_dropped"],
+        f"split into {_format_child_ids(replica)}": replica["child_tablet_ids"],
+        "no rows": replica["has_released_rows"],
         f"lacks {replica['missing_entry_count']} later entries": replica["missing_entry_count"],
         "the log's end is damaged": not replica["is_log_end_known"],
     }
@@ -162,11 +168,17 @@ def _format_replica(replica: Report) -> list[object]:
     ]
 
 
+def _format_child_ids(replica: Report) -> str:
+    return " and ".join(map(str, replica["child_tablet_ids"]))
+
+
 def _format_report(report: Report, includes_stale: bool) -> Iterator[str]:
     yield (
         f"Exported {format_row_count(report['row_count'])} of tablet {report['tablet_id']}, as of "
         f"{report['last_time']} (term {report['last_term']}, index {report['last_index']})."
     )
+    if child_ids := _format_child_ids(report):
+        yield f"The tablet was split. Later writes are only in tablets {child_ids}."
     if count := report["tombstone_count"]:
         yield f"The file also has the versions of {count} deleted keys."
     if count := report["unconfirmed_command_count"]:

@@ -1,6 +1,7 @@
 """`nyala serve`: Arrow Flight SQL, for JDBC and ADBC drivers."""
 
 import asyncio
+import functools
 import ipaddress
 import os
 import signal
@@ -16,7 +17,7 @@ from nyala.cli.options import certs_dir_option, masters_option
 from nyala.client import Client, connect
 from nyala.errors import Error, InvalidArgument
 from nyala.flight.server import FlightSqlServer
-from nyala.flight.tls_proxy import create_tls_context, start_tls_proxy
+from nyala.flight.tls_proxy import TlsProxy, create_tls_context
 from nyala.flight.worker_pool import WorkerPool
 
 
@@ -51,14 +52,23 @@ def serve(listen: str, masters: str, certs_dir: str | None, insecure: bool) -> N
         connect(masters, certs_dir) as client,
     ):
         tempfile.tempdir = directory  # DuckDB's spill files are then removed with the directory.
-        socket_path = Path(directory, "flight.sock")
-        location = f"grpc+unix://{socket_path}" if tls_context else f"grpc://{listen}"
-        server = _start_server(client, WorkerPool(masters, certs_dir or ""), location)
-        asyncio.run(
-            _serve_until_signal(
-                host, port if tls_context else server.port, tls_context, socket_path
-            )
-        )
+        workers = WorkerPool(masters, certs_dir or "")
+        servers: list[FlightSqlServer] = []
+
+        @functools.cache
+        def get_socket_path(user_name: str | None) -> Path:
+            """A Flight handler cannot see who called the proxy, so each user gets a server."""
+            path = Path(directory, f"flight-{len(servers)}.sock")
+            user_client = connect(masters, certs_dir, as_user=user_name) if user_name else client
+            servers.append(_start_server(user_client, workers, f"grpc+unix://{path}", user_name))
+            return path
+
+        if tls_context:
+            get_socket_path(None)
+        else:
+            servers.append(_start_server(client, workers, f"grpc://{listen}", None))
+            port = servers[0].port
+        asyncio.run(_serve_until_signal(host, port, tls_context, TlsProxy(client, get_socket_path)))
     # The server's destructor would wait without a timeout for clients that have stopped reading.
     os._exit(0)
 
@@ -78,22 +88,24 @@ def _is_loopback(host: str) -> bool:
     return all(ipaddress.ip_address(address[0]).is_loopback for *_, address in addresses)
 
 
-def _start_server(client: Client, workers: WorkerPool, location: str) -> FlightSqlServer:
+def _start_server(
+    client: Client, workers: WorkerPool, location: str, user_name: str | None
+) -> FlightSqlServer:
     try:
-        return FlightSqlServer(client, workers, location)
+        return FlightSqlServer(client, workers, location, user_name)
     except pa.ArrowException as error:
         raise Error(f"cannot listen on {location}: {error}") from None
 
 
 async def _serve_until_signal(
-    host: str, port: int, tls_context: ssl.SSLContext | None, socket_path: Path
+    host: str, port: int, tls_context: ssl.SSLContext | None, proxy: TlsProxy
 ) -> None:
     stop_event = asyncio.Event()
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)
     if tls_context:
-        proxy = await start_tls_proxy(host, port, tls_context, socket_path)
-        port = proxy.sockets[0].getsockname()[1]
+        listener = await proxy.start_server(host, port, tls_context)
+        port = listener.sockets[0].getsockname()[1]
     uri_host = f"[{host}]" if ":" in host else host
     click.echo(f"{'grpc+tls' if tls_context else 'grpc'}://{uri_host}:{port}")
     await stop_event.wait()

@@ -15,18 +15,21 @@ from nyala.cli.options import (
 )
 from nyala.cli.output import escape_control_characters, print_json, print_table
 from nyala.cli.rows import print_rows
+from nyala.cli.table_changes import follow_changes
 from nyala.cli.table_files import export_table, import_files
 from nyala.cli.table_policies import (
+    auto_split_option,
     describe_rolling_ranges,
     format_duration,
     history_option,
     parse_rolling_ranges,
     rolling_options,
 )
+from nyala.cli.table_tablets import export_split_tablets, print_split_tablets, split_tablet
 from nyala.client import Client
-from nyala.description import TableDescription
 from nyala.files.definitions import export_definition
 from nyala.files.formatting import format_for_terminal, format_json_objects
+from nyala.table import PURGE_TIMEOUT, Table
 from nyala.type_names import TYPE_NAMES
 
 name_argument = click.argument("name", metavar="TABLE")
@@ -41,7 +44,7 @@ COLUMN_HELP = f"NAME:TYPE or NAME:TYPE:not-null. Repeatable. The types are {TYPE
 RANGE_HELP = "The lower bound is inclusive, and either can be `unbounded`."
 
 
-@click.group(commands=[import_files, export_table])
+@click.group(commands=[follow_changes, import_files, export_table, split_tablet])
 def table() -> None:
     """Create, change, read, import and export tables."""
 
@@ -53,9 +56,18 @@ def table() -> None:
 @click.option(
     "--version-column", metavar="COLUMN", help="Ignore a write with a lower value in this column."
 )
+@click.option(
+    "--atomic-key-columns",
+    metavar="COLUMN,...",
+    callback=split_names,
+    help="The first key columns. Rows that are equal in them can be written atomically.",
+)
 @default_option
 @click.option(
-    "--hash-columns", metavar="COLUMN,...", callback=split_names, help="Default: the primary key."
+    "--hash-columns",
+    metavar="COLUMN,...",
+    callback=split_names,
+    help="Default: the atomic key columns, or the primary key.",
 )
 @click.option("--hash-buckets", type=click.IntRange(1))
 @click.option("--range-columns", metavar="COLUMN,...", callback=split_names)
@@ -72,6 +84,7 @@ def table() -> None:
 @click.option("--replication-factor", type=click.IntRange(1), default=3, show_default=True)
 @history_option
 @rolling_options
+@auto_split_option
 @client_option
 @json_option
 def create_table(
@@ -80,6 +93,7 @@ def create_table(
     column_texts: list[str],
     primary_key: list[str],
     version_column: str | None,
+    atomic_key_columns: list[str],
     default_texts: list[str],
     hash_columns: list[str],
     hash_buckets: int | None,
@@ -91,6 +105,7 @@ def create_table(
     roll_interval: str | None,
     roll_retention: str | None,
     roll_ahead: int | None,
+    auto_split: bool | None,
     as_json: bool,
 ) -> None:
     """Create a table."""
@@ -101,6 +116,7 @@ def create_table(
         schema,
         primary_key,
         version_column=version_column,
+        atomic_key_columns=atomic_key_columns,
         hash_columns=hash_columns,
         hash_buckets=hash_buckets,
         range_columns=range_columns,
@@ -110,8 +126,9 @@ def create_table(
         replication_factor=replication_factor,
         history_retention=timedelta(hours=24) if history_retention is None else history_retention,
         rolling_ranges=parse_rolling_ranges(None, roll_interval, roll_retention, roll_ahead),
+        auto_split=auto_split is not False,
     )
-    _print_description(created_table.description, as_json)
+    _print_description(created_table, as_json)
 
 
 @table.command("list")
@@ -124,7 +141,7 @@ def list_tables(client: Client, as_json: bool) -> None:
         print_json(list(map(export_definition, descriptions)))
         return
     print_table(
-        ["Table", "Columns", "Primary key", "Tablets"],
+        ["Table", "Columns", "Primary key", "Partitions"],
         (
             [each.name, len(each.schema), ", ".join(each.primary_key), each.tablet_count]
             for each in descriptions
@@ -138,7 +155,7 @@ def list_tables(client: Client, as_json: bool) -> None:
 @json_option
 def describe_table(client: Client, name: str, as_json: bool) -> None:
     """Print a table's columns and partitioning."""
-    _print_description(client.open_table(name).description, as_json)
+    _print_description(client.open_table(name), as_json)
 
 
 @table.command("alter")
@@ -155,6 +172,7 @@ def describe_table(client: Client, name: str, as_json: bool) -> None:
 @history_option
 @rolling_options
 @click.option("--stop-rolling", is_flag=True, help="No longer add or drop ranges automatically.")
+@auto_split_option
 @click.option("--rename", "new_name", metavar="NAME", help="The table's new name.")
 @click.option("--yes", "-y", "is_confirmed", is_flag=True, help="Drop data without asking.")
 @client_option
@@ -174,6 +192,7 @@ def alter_table(
     roll_retention: str | None,
     roll_ahead: int | None,
     stop_rolling: bool,
+    auto_split: bool | None,
     new_name: str | None,
     is_confirmed: bool,
     as_json: bool,
@@ -181,7 +200,7 @@ def alter_table(
     """Apply any number of changes as one."""
     changes = [column_texts, drop_columns, rename_texts, add_ranges, drop_ranges, new_name]
     settings = [hash_buckets, history_retention, roll_interval, roll_retention, roll_ahead]
-    if not (any(changes) or any(settings) or stop_rolling):
+    if not (any(changes) or any(settings) or stop_rolling or auto_split is not None):
         raise click.UsageError("Name at least one change.")
     opened_table = client.open_table(name)
     range_fields = list(map(opened_table.schema.field, opened_table.description.range_columns))
@@ -207,8 +226,9 @@ def alter_table(
         history_retention=history_retention,
         rolling_ranges=policy,
         stop_rolling=stop_rolling,
+        auto_split=auto_split,
     )
-    _print_description(opened_table.description, as_json)
+    _print_description(opened_table, as_json)
 
 
 @table.command("drop")
@@ -222,6 +242,42 @@ def drop_table(client: Client, name: str, is_confirmed: bool) -> None:
         _confirm_deletion(f"Delete table {name!r} and all of its rows?")
     client.drop_table(name)
     click.echo(f"Dropped table {name!r}.")
+
+
+@table.command("purge")
+@name_argument
+@click.option(
+    "--forget-deleted-keys",
+    is_flag=True,
+    help="Also erase the deleted keys that a version column remembers.",
+)
+@click.option(
+    "--wait",
+    "wait_seconds",
+    type=click.FloatRange(0, min_open=True),
+    default=PURGE_TIMEOUT,
+    show_default=True,
+    metavar="SECONDS",
+    help="Fail if the purge takes longer.",
+)
+@click.option("--yes", "-y", "is_confirmed", is_flag=True, help="Do not ask for confirmation.")
+@client_option
+def purge_table(
+    client: Client, name: str, forget_deleted_keys: bool, wait_seconds: float, is_confirmed: bool
+) -> None:
+    """Erase a table's deleted and overwritten values from all servers' files.
+
+    Earlier snapshots and change streams expire. Backups are not changed.
+    """
+    opened_table = client.open_table(name)
+    if not is_confirmed:
+        _confirm_deletion(f"Erase the history of table {name!r}?")
+    opened_table.purge(forget_deleted_keys=forget_deleted_keys, timeout=wait_seconds)
+    click.echo(f"Purged table {name!r}.")
+    if opened_table.description.version_column and not forget_deleted_keys:
+        click.echo("The keys and versions of deleted rows remain; see --forget-deleted-keys.")
+    if export_split_tablets(opened_table.list_tablets(), opened_table.description):
+        click.echo("The keys at which tablets were split remain; see `nyala table describe`.")
 
 
 @table.command("get")
@@ -286,12 +342,19 @@ def _confirm_deletion(question: str) -> None:
         raise click.ClickException("nothing was changed; --yes skips the question") from None
 
 
-def _print_description(description: TableDescription, as_json: bool) -> None:
+def _print_description(opened_table: Table, as_json: bool) -> None:
+    tablets = opened_table.list_tablets()
+    description = opened_table.description
     definition = export_definition(description)
+    definition["tablet_count"] = len(tablets)
+    if split_tablets := export_split_tablets(tablets, description):
+        definition["split_tablets"] = split_tablets
     if as_json:
         print_json(definition)
         return
     lines = [f"Table: {description.name}", f"Primary key: {', '.join(description.primary_key)}"]
+    if description.atomic_key_columns:
+        lines.append(f"Atomic key columns: {', '.join(description.atomic_key_columns)}")
     if description.version_column:
         lines.append(f"Version column: {description.version_column}")
     if description.hash_columns:
@@ -305,7 +368,8 @@ def _print_description(description: TableDescription, as_json: bool) -> None:
             lines.append(f"  [{lower}, {upper}){note}")
     if description.rolling_ranges:
         lines.append(f"Rolling ranges: {describe_rolling_ranges(description.rolling_ranges)}")
-    lines.append(f"Tablets: {description.tablet_count}")
+    lines.append(f"Tablets: {len(tablets)}")
+    lines.append(f"Automatic splits: {'on' if description.auto_split else 'off'}")
     lines.append(f"Replicas per tablet: {description.replication_factor}")
     lines.append(f"History: {description.history_retention / timedelta(hours=1):g} hours")
     click.echo("\n".join(map(escape_control_characters, lines)) + "\n")
@@ -316,3 +380,6 @@ def _print_description(description: TableDescription, as_json: bool) -> None:
             for each in definition["columns"]
         ),
     )
+    if split_tablets:
+        click.echo()
+        print_split_tablets(split_tablets)

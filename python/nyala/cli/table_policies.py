@@ -1,4 +1,4 @@
-"""The options of `nyala table create` and `alter` that say how long data is kept."""
+"""The options of `nyala table create` and `alter` that the cluster applies over time."""
 
 import dataclasses
 import math
@@ -47,6 +47,12 @@ history_option = click.option(
     type=click.FloatRange(0, 1e6, min_open=True),
     callback=_parse_hours,
     help="How long old snapshots can be scanned; 24 at first.",
+)
+
+auto_split_option = click.option(
+    "--auto-split/--no-auto-split",
+    default=None,
+    help="Whether large and busy tablets are split; they are in a new table.",
 )
 
 

@@ -84,6 +84,7 @@ def export_definition(description: TableDescription) -> dict[str, Any]:
         ],
         "primary_key": description.primary_key,
         "version_column": description.version_column,
+        "atomic_key_columns": description.atomic_key_columns,
         "hash_columns": description.hash_columns,
         "hash_buckets": description.hash_buckets,
         "range_columns": description.range_columns,
@@ -95,6 +96,7 @@ def export_definition(description: TableDescription) -> dict[str, Any]:
             "retention_seconds": policy.retention and policy.retention.total_seconds(),
             "ahead_count": policy.ahead_count,
         },
+        "auto_split": description.auto_split,
         "tablet_count": description.tablet_count,
         "replication_factor": description.replication_factor,
         "history_retention_seconds": description.history_retention.total_seconds(),
@@ -155,7 +157,9 @@ def override_definition(
     if hash_buckets is None:
         return definition
     return definition | {
-        "hash_columns": definition["hash_columns"] or definition["primary_key"],
+        "hash_columns": definition["hash_columns"]
+        or definition.get("atomic_key_columns")
+        or definition["primary_key"],
         "hash_buckets": hash_buckets,
         "range_hash_buckets": None,
     }
@@ -199,6 +203,7 @@ def create_table_from_definition(client: Client, name: str, definition: dict[str
         schema,
         definition["primary_key"],
         version_column=definition.get("version_column"),
+        atomic_key_columns=definition.get("atomic_key_columns"),
         hash_columns=definition["hash_columns"],
         hash_buckets=definition["hash_buckets"],
         range_columns=definition["range_columns"],
@@ -208,6 +213,7 @@ def create_table_from_definition(client: Client, name: str, definition: dict[str
             + (() if bucket_count == definition["hash_buckets"] else (bucket_count,))
             for (lower, upper), bucket_count in ranges
         ],
+        auto_split=definition.get("auto_split", False),
         defaults=defaults,
         replication_factor=definition["replication_factor"],
         history_retention=timedelta(seconds=definition["history_retention_seconds"]),

@@ -110,9 +110,15 @@ def _convert_parameter_field(field: pa.Field) -> pa.Field:
 
 
 class FlightSqlServer(flight.FlightServerBase):
-    """Serves `location` without TLS, from construction until `shutdown()`."""
+    """Serves `location` without TLS, from construction until `shutdown()`.
 
-    def __init__(self, client: Client, workers: WorkerPool, location: str) -> None:
+    With a `user_name`, all callers have that user's grants, and `client` must act for that user.
+    """
+
+    def __init__(
+        self, client: Client, workers: WorkerPool, location: str, user_name: str | None = None
+    ) -> None:
+        self._user_name = user_name
         self._client = client
         self._workers = workers
         super().__init__(location, middleware={"jdbc": JdbcDetector()})
@@ -133,7 +139,9 @@ class FlightSqlServer(flight.FlightServerBase):
     def do_get(self, context: Any, ticket: flight.Ticket) -> flight.GeneratorStream:
         command = _parse_command(ticket.ticket)
         if command.DESCRIPTOR.name == "CommandStatementQuery":
-            schema, batches = self._workers.open_result(command.query, context.is_cancelled)
+            schema, batches = self._workers.open_result(
+                command.query, context.is_cancelled, self._user_name
+            )
             decoded_schema = pa.schema(map(_decode_field, schema))
             if decoded_schema != schema:
                 batches = (batch.cast(decoded_schema) for batch in batches)
@@ -159,7 +167,11 @@ class FlightSqlServer(flight.FlightServerBase):
             if index in handle.widened_parameter_indexes:
                 columns[index] = restore_integer(index, column)
         handle.bound_statement = self._workers.call_function(
-            bind_parameter_columns, handle.statement, columns, is_cancelled=context.is_cancelled
+            bind_parameter_columns,
+            handle.statement,
+            columns,
+            user_name=self._user_name,
+            is_cancelled=context.is_cancelled,
         )
         result = create_message(
             "DoPutPreparedStatementResult", prepared_statement_handle=handle.to_bytes()
@@ -180,7 +192,10 @@ class FlightSqlServer(flight.FlightServerBase):
         if action.type == "ClosePreparedStatement":
             return []
         result_schema, parameter_schema = self._workers.call_function(
-            describe_statement, request.query, is_cancelled=context.is_cancelled
+            describe_statement,
+            request.query,
+            user_name=self._user_name,
+            is_cancelled=context.is_cancelled,
         )
         result_schema = pa.schema(map(_decode_field, result_schema))
         parameter_schema = pa.schema(map(_convert_parameter_field, parameter_schema))
@@ -202,7 +217,10 @@ class FlightSqlServer(flight.FlightServerBase):
     def _describe_result(self, context: Any, command: Message) -> pa.Schema:
         if command.DESCRIPTOR.name == "CommandStatementQuery":
             schema, _ = self._workers.call_function(
-                describe_statement, command.query, is_cancelled=context.is_cancelled
+                describe_statement,
+                command.query,
+                user_name=self._user_name,
+                is_cancelled=context.is_cancelled,
             )
             if jdbc := context.get_middleware("jdbc"):  # A parameter's value can change a type.
                 jdbc.check_time_zone("column", schema)

@@ -1,4 +1,4 @@
-"""Mutual TLS in front of the Flight server's Unix socket.
+"""Mutual TLS in front of the Flight servers' Unix sockets.
 
 pyarrow's own TLS exposes neither a minimum protocol version nor the organizational unit of the
 client's certificate, which names its role.
@@ -7,13 +7,23 @@ client's certificate, which names its role.
 import asyncio
 import contextlib
 import ssl
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any, NamedTuple
 
 from nyala import certificates
-from nyala.errors import InvalidArgument
+from nyala.client import Client
+from nyala.errors import Error, InvalidArgument
 
 HANDSHAKE_TIMEOUT_SECONDS = 30
 BUFFER_BYTES = 1 << 20
+REVOCATION_POLL_INTERVAL_SECONDS = 1
+
+
+class Identity(NamedTuple):
+    role: str
+    name: str
+    serial_number: str
 
 
 def create_tls_context(directory: Path) -> ssl.SSLContext:
@@ -36,36 +46,82 @@ def create_tls_context(directory: Path) -> ssl.SSLContext:
     return context
 
 
-async def start_tls_proxy(
-    host: str, port: int, context: ssl.SSLContext, socket_path: Path
-) -> asyncio.Server:
-    """Forwards the connections of clients with any role, since every role may read."""
+class TlsProxy:
+    """Forwards each connection to the socket that `get_socket_path` gives for its user's name.
 
-    async def forward_connection(
-        reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    That name is None for the other roles, which may read every table.
+    """
+
+    def __init__(self, client: Client, get_socket_path: Callable[[str | None], Path]) -> None:
+        self._client = client
+        self._get_socket_path = get_socket_path
+        self._revoked_serial_numbers: set[str] = set()
+        self._connections: dict[asyncio.StreamWriter, Identity] = {}
+
+    async def start_server(self, host: str, port: int, context: ssl.SSLContext) -> asyncio.Server:
+        await self._apply_revocations()
+        self._poll_task = asyncio.create_task(self._poll_revocations())
+        return await asyncio.start_server(
+            self._forward_connection,
+            host,
+            port,
+            ssl=context,
+            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
+        )
+
+    async def _poll_revocations(self) -> None:
+        while True:
+            await asyncio.sleep(REVOCATION_POLL_INTERVAL_SECONDS)
+            await self._apply_revocations()
+
+    async def _apply_revocations(self) -> None:
+        """Keeps the last list while the masters are down, or of a release without revocations."""
+        with contextlib.suppress(Error):
+            policy = await asyncio.to_thread(
+                self._client.get_access_policy, REVOCATION_POLL_INTERVAL_SECONDS
+            )
+            self._revoked_serial_numbers = set(policy.revoked_serial_numbers)
+        for writer, identity in self._connections.items():
+            if self._is_revoked(identity):
+                writer.transport.abort()
+
+    def _is_revoked(self, identity: Identity) -> bool:
+        return identity.role != "node" and identity.serial_number in self._revoked_serial_numbers
+
+    async def _forward_connection(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
         with contextlib.closing(writer), contextlib.suppress(asyncio.CancelledError):
-            if _has_role(writer):
+            identity = _parse_identity(writer.get_extra_info("peercert"))
+            if identity is None or self._is_revoked(identity):
+                return
+            self._connections[writer] = identity
+            try:
+                socket_path = self._get_socket_path(
+                    identity.name if identity.role == "user" else None
+                )
                 server_reader, server_writer = await asyncio.open_unix_connection(
                     socket_path, limit=BUFFER_BYTES
                 )
                 await asyncio.gather(
                     _copy_stream(reader, server_writer), _copy_stream(server_reader, writer)
                 )
-
-    return await asyncio.start_server(
-        forward_connection, host, port, ssl=context, ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS
-    )
+            finally:
+                del self._connections[writer]
 
 
-def _has_role(writer: asyncio.StreamWriter) -> bool:
-    roles = [
-        value
-        for attributes in writer.get_extra_info("peercert")["subject"]
-        for name, value in attributes
-        if name == "organizationalUnitName"
-    ]
-    return len(roles) == 1 and roles[0] in certificates.ROLES
+def _parse_identity(certificate: dict[str, Any]) -> Identity | None:
+    """Returns None for a certificate that the servers would give no role."""
+
+    def get_attribute(key: str) -> str:
+        subject = certificate["subject"]
+        values = [value for attributes in subject for name, value in attributes if name == key]
+        return values[0] if len(values) == 1 else ""
+
+    role, name = get_attribute("organizationalUnitName"), get_attribute("commonName")
+    if role not in certificates.ROLES or (role == "user" and not name):
+        return None
+    return Identity(role, name, f"{abs(int(certificate['serialNumber'], 16)):x}")
 
 
 async def _copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

@@ -56,11 +56,13 @@ def _answer_request(client: Client, connection: Connection) -> None:
         connection.send(("result", result))
 
 
-def run_worker(descriptor: int, masters: str, certs_dir: str, directory: str) -> None:
+def run_worker(
+    descriptor: int, masters: str, certs_dir: str, user_name: str, directory: str
+) -> None:
     threading.Thread(target=_exit_with_server, daemon=True).start()
     tempfile.tempdir = directory
     connection = Connection(descriptor)
-    client = connect(masters, certs_dir)
+    client = connect(masters, certs_dir, as_user=user_name or None)
     connection.send(("result", None))
     try:
         while True:

@@ -33,11 +33,20 @@ Result = TypeVar("Result")
 
 
 class Worker:
-    def __init__(self, masters: str, certs_dir: str) -> None:
+    """Unless `user_name` is None, it has only that user's grants, for its whole lifetime."""
+
+    def __init__(self, masters: str, certs_dir: str, user_name: str | None) -> None:
+        self.user_name = user_name
         self._directory = tempfile.mkdtemp(prefix="nyala-worker-")
         self._connection, worker_end = multiprocessing.Pipe()
         with worker_end:
-            arguments = [str(worker_end.fileno()), masters, certs_dir, self._directory]
+            arguments = [
+                str(worker_end.fileno()),
+                masters,
+                certs_dir,
+                user_name or "",
+                self._directory,
+            ]
             self._process = subprocess.Popen(
                 [sys.executable, "-P", "-c", WORKER_PROGRAM, *arguments],
                 stdin=subprocess.PIPE,
@@ -93,7 +102,7 @@ class WorkerPool:
 
     def __init__(self, masters: str, certs_dir: str) -> None:
         self._worker_arguments = (masters, certs_dir)
-        self._idle_workers = [Worker(masters, certs_dir)]
+        self._idle_workers = [Worker(masters, certs_dir, None)]
         self._lock = threading.RLock()  # The garbage collector may close a result at any time.
         self._busy_semaphore = threading.Semaphore(MAX_BUSY_WORKER_COUNT)
         # Of the workers that wait for their result's reader, oldest first.
@@ -105,21 +114,25 @@ class WorkerPool:
         self,
         function: Callable[..., Result],
         *arguments: object,
+        user_name: str | None = None,
         is_cancelled: Callable[[], bool] = lambda: False,
     ) -> Result:
         """Returns `function(client, *arguments)`, with the worker's client."""
-        with self._borrow_worker() as worker:
+        with self._borrow_worker(user_name) as worker:
             worker.send_request(function, *arguments)
             result: Result = worker.receive_reply(is_cancelled)
         return result
 
     def open_result(
-        self, statement: str, is_cancelled: Callable[[], bool] = lambda: False
+        self,
+        statement: str,
+        is_cancelled: Callable[[], bool] = lambda: False,
+        user_name: str | None = None,
     ) -> tuple[pa.Schema, Iterator[pa.RecordBatch]]:
         """The statement ends when the iterator is dropped, or `is_cancelled()` becomes true."""
 
         def read_result() -> Generator[Any, None, None]:
-            with self._borrow_worker() as worker:
+            with self._borrow_worker(user_name) as worker:
                 worker.send_request(stream_result, statement)
                 yield from self._yield_to_reader(worker, worker.receive_reply(is_cancelled))
                 while (buffer := worker.receive_reply(is_cancelled)) is not None:
@@ -145,13 +158,15 @@ class WorkerPool:
             )
 
     @contextlib.contextmanager
-    def _borrow_worker(self) -> Iterator[Worker]:
+    def _borrow_worker(self, user_name: str | None) -> Iterator[Worker]:
         self._acquire_permit()
         worker = None
         try:
-            if (worker := self._take_idle_worker()) is None:
+            if (worker := self._take_idle_worker(user_name)) is None:
                 with self._start_semaphore:
-                    worker = self._take_idle_worker() or Worker(*self._worker_arguments)
+                    worker = self._take_idle_worker(user_name) or Worker(
+                        *self._worker_arguments, user_name
+                    )
             yield worker
         finally:
             if worker in self._evicted_workers:
@@ -162,10 +177,13 @@ class WorkerPool:
                 self._busy_semaphore.release()
 
     def _return_worker(self, worker: Worker) -> None:
-        if worker.is_reusable() and len(self._idle_workers) < MAX_IDLE_WORKER_COUNT:
-            self._idle_workers.append(worker)
-        else:
-            worker.stop()
+        if worker.is_reusable():
+            with self._lock:
+                self._idle_workers.append(worker)
+                if len(self._idle_workers) <= MAX_IDLE_WORKER_COUNT:
+                    return
+                worker = self._idle_workers.pop(0)
+        worker.stop()
 
     def _acquire_permit(self) -> None:
         if not (
@@ -191,10 +209,12 @@ class WorkerPool:
         worker.stop()
         return True
 
-    def _take_idle_worker(self) -> Worker | None:
+    def _take_idle_worker(self, user_name: str | None) -> Worker | None:
         with self._lock:
-            while self._idle_workers:
-                worker = self._idle_workers.pop()
+            for worker in self._idle_workers[::-1]:
+                if worker.user_name != user_name:
+                    continue
+                self._idle_workers.remove(worker)
                 if worker.is_reusable():
                     return worker
                 worker.stop()

@@ -46,6 +46,7 @@ class LocalClusterOptions:
     certs_dir: str | None = None  # An absolute path, with a certificate of the role node.
     master_arguments: Sequence[str] = ()
     tserver_arguments: Sequence[str] = ()
+    replicator_count: int = 0
 
 
 class LocalCluster:
@@ -74,7 +75,7 @@ class LocalCluster:
         return connect(self.masters, self._load_state()["options"].get("certs_dir") or "")
 
     def list_processes(self, role: str | None = None) -> list[ServerProcess]:
-        """Returns all servers, or those whose role is "master" or "tserver"."""
+        """Returns all servers, or those whose role is "master", "tserver" or "replicator"."""
         return [
             ServerProcess(self.directory, **description)
             for description in self._load_state()["processes"]
@@ -132,6 +133,20 @@ class LocalCluster:
             with self._spawn_processes(self.list_processes("tserver")[first_index:]) as processes:
                 self._wait_for_tservers(processes, processes)
         return processes
+
+    def add_replicators(self, replicator_count: int) -> list[ServerProcess]:
+        """Starts more processes that keep the cluster's standby tables up to date."""
+        with self._lock():
+            state = self._load_state()
+            first_index = len(self.list_processes("replicator"))
+            state["processes"] += self._describe_processes(
+                LocalClusterOptions(**state["options"]),
+                "replicator",
+                range(first_index, first_index + replicator_count),
+            )
+            self._save_state(state)
+            with self._spawn_processes(self.list_processes("replicator")[first_index:]) as started:
+                return started
 
     def kill(self, name: str) -> None:
         """Sends SIGKILL, and returns when the process has released its files and ports."""
@@ -216,13 +231,15 @@ class LocalCluster:
         master_count = 0 if options.join else options.master_count
         masters = self._describe_processes(options, "master", range(master_count))
         tservers = self._describe_processes(options, "tserver", range(options.tserver_count))
+        replicator_indexes = range(options.replicator_count)
+        replicators = self._describe_processes(options, "replicator", replicator_indexes)
         self._save_state(
             {
                 "version": STATE_FORMAT_VERSION,
                 "options": asdict(options),
                 "masters": options.join or ",".join(master["address"] for master in masters),
                 "is_initialized": bool(options.join),
-                "processes": masters + tservers,
+                "processes": masters + tservers + replicators,
             }
         )
 
@@ -234,7 +251,8 @@ class LocalCluster:
             {
                 "name": f"{role}-{index}",
                 "role": role,
-                "address": f"{options.host}:{port}",
+                # A replicator listens only for HTTP.
+                "address": f"{options.host}:{http_port if role == 'replicator' else port}",
                 "http_address": f"{options.host}:{http_port}",
                 "arguments": _build_arguments(options, role, index),
             }
@@ -311,6 +329,9 @@ def _build_arguments(options: LocalClusterOptions, role: str, index: int) -> lis
         if options.location_count:
             flags["--location"] = f"location-{index % options.location_count}"
         extra_arguments = options.tserver_arguments
+    elif role == "replicator":
+        flags = {"--name": f"replicator-{index}"}
+        extra_arguments = [each for each in options.tserver_arguments if each == "--insecure"]
     flags["--certs-dir"] = options.certs_dir
     overridden_flags = {argument.partition("=")[0] for argument in extra_arguments}
     return [

@@ -45,8 +45,10 @@ class ServerProcess:
 
     def spawn(self, executable: Path, masters: str) -> None:
         """Starts the server in its own session, with its output appended to `log_path`."""
-        command = [str(executable), self.role, "--data-dir", str(self.data_directory)]
-        command += ["--listen", self.address, "--http-listen", self.http_address]
+        command = [str(executable), self.role]
+        if self.role != "replicator":
+            command += ["--data-dir", str(self.data_directory), "--listen", self.address]
+        command += ["--http-listen", self.http_address]
         command += ["--masters", masters, *self.arguments]
         self.spawn_command(command, os.environ)
 

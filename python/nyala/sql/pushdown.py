@@ -195,7 +195,10 @@ def _rewrite_select(session: Session, select: Node, outer_terms: list[Node]) -> 
 
 
 def _try_push_down_term(translator: Translator, term: Node) -> bool:
-    if not any(map(translator.source.resolve_column, find_expressions(term, "COLUMN_REF"))):
+    has_column = any(map(translator.source.resolve_column, find_expressions(term, "COLUMN_REF")))
+    if not has_column and (
+        find_expressions(term, "SUBQUERY") or not translator.constants.is_constant(term)
+    ):
         return False
     try:
         translator.source.add_condition(translator.translate_condition(term))

@@ -44,10 +44,12 @@ def _open_mentioned_tables(
         text = statement.replace('""', '"').replace("''", "'")  # A literal may name a table.
     else:
         text = "\n".join(node["table_name"] for node in nodes if node.get("type") == "BASE_TABLE")
+    lowercase_text = text.casefold()
     names = [
         name
         for name in client.list_tables()
-        if re.search(rf"(?<!\w){re.escape(name)}(?!\w)", text, re.IGNORECASE)
+        if name.casefold() in lowercase_text  # Compiling a pattern takes far longer.
+        and re.search(rf"(?<!\w){re.escape(name)}(?!\w)", text, re.IGNORECASE)
     ]
     check_distinct_names("tables", names)
     tables = {}

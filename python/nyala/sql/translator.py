@@ -29,6 +29,15 @@ COMPARISON_KINDS = {
     "COMPARE_GREATERTHAN": PredicateKind.GREATER,
     "COMPARE_GREATERTHANOREQUALTO": PredicateKind.GREATER_OR_EQUAL,
 }
+# The strict and the inclusive comparison of the same direction.
+ORDER_KINDS = {
+    kind: pair
+    for pair in [
+        (PredicateKind.LESS, PredicateKind.LESS_OR_EQUAL),
+        (PredicateKind.GREATER, PredicateKind.GREATER_OR_EQUAL),
+    ]
+    for kind in pair
+}
 CONNECTIVE_KINDS = {"CONJUNCTION_AND": Kind.AND, "CONJUNCTION_OR": Kind.OR}
 NULL_TEST_KINDS = {
     "OPERATOR_IS_NULL": PredicateKind.IS_NULL,
@@ -154,6 +163,8 @@ class Translator:
     def _translate_comparison(self, left: Node, kind: PredicateKind, right: Node) -> Expression:
         if self.constants.is_constant(left):
             left, kind, right = right, MIRRORED_KINDS.get(kind, kind), left
+        if get_function_name(left) == get_function_name(right) == "row":
+            return self._translate_row_comparison(get_arguments(left), kind, get_arguments(right))
         operand = self.translate_value(left)
         if not self.constants.is_constant(right):
             return conditions.compare_operands(
@@ -161,6 +172,34 @@ class Translator:
             )
         constant = self.constants.evaluate_operands(operand, [right])
         return conditions.compare_with_constant(operand, kind, constant, orders_nan=True)
+
+    def _translate_row_comparison(
+        self, columns: list[Node], kind: PredicateKind, bounds: list[Node]
+    ) -> Expression:
+        """`(a, b) > (1, 2)` becomes `a >= 1 AND (a > 1 OR b > 2)`, whose first term prunes."""
+        if kind not in ORDER_KINDS:
+            raise Untranslatable
+        strict_kind, inclusive_kind = ORDER_KINDS[kind]
+        comparisons = []
+        for column, bound in zip(columns, bounds, strict=True):
+            operand = self.source.resolve_column(column)
+            # In a row, DuckDB sorts null above every value.
+            if not operand or self.source.schema.field(operand.column).nullable:
+                raise Untranslatable
+            constant = self.constants.evaluate_operands(operand, [bound])
+            if constant.null_count:
+                raise Untranslatable
+            comparisons.append(
+                {
+                    each: conditions.compare_with_constant(operand, each, constant, orders_nan=True)
+                    for each in ORDER_KINDS[kind]
+                }
+            )
+        result = comparisons.pop()[kind]
+        for comparison in reversed(comparisons):
+            result = conditions.combine_conditions(Kind.OR, [comparison[strict_kind], result])
+            result = conditions.combine_conditions(Kind.AND, [comparison[inclusive_kind], result])
+        return result
 
     def _translate_between(self, operand: Expression, bounds: list[Node]) -> Expression:
         values = self.constants.evaluate_operands(operand, bounds)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "absl/strings/str_cat.h"
 #include "base/check.h"
 #include "client/rows/value_format.h"
 #include "client/table_description.h"
@@ -10,20 +11,58 @@
 namespace nyala::client {
 namespace {
 
+constexpr Duration kFeatureLevelPollInterval = 20ms;
+constexpr Duration kPurgePollInterval = 200ms;
+
+// Returns the values of the key columns that `prefix` holds completely.
+std::vector<Value> DecodeKeyPrefix(const schema::Schema& schema, std::string_view prefix) {
+  std::vector<Value> values;
+  std::string scratch;
+  for (const uint32_t column_index : schema.key_column_indexes()) {
+    const TypeKind kind = schema.column(column_index).type.kind;
+    const size_t part_size = schema::GetKeyPartSize(kind, prefix);
+    if (part_size == 0) break;
+    const std::string_view bytes =
+        schema::DecodeKeyPart(kind, prefix.substr(0, part_size), scratch);
+    values.push_back(schema::DecodeCell(kind, schema::Cell::FromBytes(bytes)));
+    prefix.remove_prefix(part_size);
+  }
+  return values;
+}
+
+// The masters take a whole primary key, of which they use only the atomic key columns.
+absl::StatusOr<std::string> EncodeSplitKey(const schema::Schema& schema, PrimaryKey key) {
+  if (!key.empty() && key.size() == schema.atomic_key_column_count()) {
+    while (key.size() < schema.key_column_indexes().size()) {
+      const TypeKind kind = schema.column(schema.key_column_indexes()[key.size()]).type.kind;
+      const std::string zeros(schema::GetFixedWidth(kind), '\0');
+      key.push_back(schema::DecodeCell(kind, schema::Cell::FromBytes(zeros)));
+    }
+  }
+  return schema::EncodeKey(schema, key);
+}
+
 void AppendTablet(const proto::GetLocationsResponse& /*response*/,
-                  const rpc::IndexedLocation& location, std::vector<TabletId>& tablet_ids) {
+                  const rpc::IndexedLocation& location, const schema::Schema* /*schema*/,
+                  std::vector<TabletId>& tablet_ids) {
   tablet_ids.emplace_back(location.tablet_id);
 }
 
 void AppendTablet(const proto::GetLocationsResponse& response, const rpc::IndexedLocation& location,
-                  std::vector<TabletLocation>& tablets) {
+                  const schema::Schema* schema, std::vector<TabletLocation>& tablets) {
   const auto get_address = [&](uint32_t index) {
     return response.servers(static_cast<int>(index)).address();
   };
   const proto::KeyRange& range = response.ranges(static_cast<int>(location.range_index));
   TabletLocation& tablet = tablets.emplace_back(TabletLocation{
       .tablet_id = location.tablet_id,
-      .partition = schema::MakePartition(location.bucket, {range.lower(), range.upper()})});
+      .partition = schema::MakePartition(location.bucket, {range.lower(), range.upper()}),
+      .root_tablet_id = location.tablet_id});
+  if (const proto::TabletLineage* lineage = location.lineage) {
+    tablet.key_start = DecodeKeyPrefix(*schema, lineage->key_start());
+    tablet.key_end = DecodeKeyPrefix(*schema, lineage->key_end());
+    tablet.root_tablet_id = lineage->root_tablet_id();
+  }
   if (location.leader_index) tablet.leader_address = get_address(*location.leader_index);
   tablet.voter_addresses.resize(location.voter_indexes.size());
   std::ranges::transform(location.voter_indexes, tablet.voter_addresses.begin(), get_address);
@@ -36,6 +75,7 @@ struct CatalogClient::TabletListing {
   TableId table_id;
   absl::AnyInvocable<MonotonicTime()> compute_page_deadline;
   ResultCallback<std::vector<Element>> on_done;
+  schema::SchemaRef schema;  // Decodes the bounds of a TabletLocation.
   uint64_t table_version = 0;
   std::string start_key;  // Of the next page.
   std::vector<Element> tablets;
@@ -77,6 +117,15 @@ void CatalogClient::CreateTable(const TableDefinition& definition, MonotonicTime
                                 ResultCallback<TableHandleRef> on_done) {
   absl::StatusOr<proto::CreateTableRequest> request = MakeCreateTableRequest(definition);
   if (!request.ok()) return on_done(AddTableName({.name = definition.name}, request.status()));
+  // A master of an earlier release would ignore the atomic key columns.
+  if (!definition.atomic_key_columns.empty() && context_.feature_level() < kRelease05FeatureLevel) {
+    return FetchFeatureLevel(deadline, [this, definition, deadline,
+                                        on_done = std::move(on_done)](absl::Status status) mutable {
+      status.Update(CheckClusterLevel(context_.feature_level(), kRelease05FeatureLevel,
+                                      "atomic_key_columns"));
+      status.ok() ? CreateTable(definition, deadline, std::move(on_done)) : on_done(status);
+    });
+  }
   request->set_request_id(GenerateRequestId());
   masters_.Call<proto::CreateTableResponse>(
       proto::METHOD_CREATE_TABLE, *std::move(request), deadline,
@@ -84,6 +133,21 @@ void CatalogClient::CreateTable(const TableDefinition& definition, MonotonicTime
        on_done = std::move(on_done)](const auto& response) mutable {
         if (!response.ok()) return on_done(response.status());
         FinishOpening(response->table(), name, deadline, std::move(on_done));
+      });
+}
+
+void CatalogClient::FetchFeatureLevel(MonotonicTime deadline, StatusCallback on_done) {
+  masters_.Call<proto::GetClusterStatusResponse>(
+      proto::METHOD_GET_CLUSTER_STATUS, proto::GetClusterStatusRequest(), deadline,
+      [this, deadline, on_done = std::move(on_done)](const auto& response) mutable {
+        const MonotonicTime retry_time = context_.scheduler().GetTime() + kFeatureLevelPollInterval;
+        if (!response.ok() || context_.feature_level() != 0 || retry_time >= deadline) {
+          return on_done(response.status());
+        }
+        context_.scheduler().ScheduleTimer(
+            retry_time, [this, deadline, on_done = std::move(on_done)]() mutable {
+              FetchFeatureLevel(deadline, std::move(on_done));
+            });
       });
 }
 
@@ -114,6 +178,58 @@ void CatalogClient::AlterTable(CachedTable& table, const TableAlteration& altera
       });
 }
 
+void CatalogClient::SplitTablets(const CachedTable& table, const std::vector<PrimaryKey>& keys,
+                                 MonotonicTime deadline, StatusCallback on_done) {
+  const TableDescription& description = *table.description();
+  proto::SplitTableRequest request;
+  request.set_table_id(description.id.value());
+  for (const PrimaryKey& key : keys) {
+    absl::StatusOr<std::string> encoded_key = EncodeSplitKey(*description.schema, key);
+    if (!encoded_key.ok()) return on_done(AddTableName(description, encoded_key.status()));
+    request.add_primary_keys(*std::move(encoded_key));
+  }
+  masters_.Call<proto::SplitTableResponse>(
+      proto::METHOD_SPLIT_TABLE, std::move(request), deadline,
+      [on_done = std::move(on_done)](const auto& response) mutable { on_done(response.status()); });
+}
+
+void CatalogClient::PurgeTable(const CachedTable& table, const PurgeOptions& options,
+                               MonotonicTime deadline, StatusCallback on_done) {
+  proto::PurgeTableRequest request;
+  request.set_request_id(GenerateRequestId());
+  request.set_table_id(table.description()->id.value());
+  request.set_forgets_deleted_keys(options.forget_deleted_keys);
+  PollPurge(std::move(request), "", deadline, std::move(on_done));
+}
+
+void CatalogClient::PollPurge(proto::PurgeTableRequest request, std::string remaining_work,
+                              MonotonicTime deadline, StatusCallback on_done) {
+  masters_.Call<proto::PurgeTableResponse>(
+      proto::METHOD_PURGE_TABLE, request, deadline,
+      [this, request, remaining_work = std::move(remaining_work), deadline,
+       on_done = std::move(on_done)](const auto& response) mutable {
+        if (response.ok()) {
+          remaining_work = response->remaining_work();
+          if (response->timestamp() != 0) request.set_timestamp(response->timestamp());
+        }
+        if (remaining_work.empty() || !(response.ok() || absl::IsUnavailable(response.status()))) {
+          return on_done(response.status());
+        }
+        const MonotonicTime poll_time = context_.scheduler().GetTime() + kPurgePollInterval;
+        if (poll_time >= deadline) {
+          return on_done(absl::UnavailableError(absl::StrCat(
+              "the purge has not finished within its timeout, and deleted values may remain: ",
+              response.ok() ? "" : absl::StrCat(response.status().message(), "; before that, "),
+              remaining_work)));
+        }
+        context_.scheduler().ScheduleTimer(
+            poll_time, [this, request = std::move(request), work = std::move(remaining_work),
+                        deadline, on_done = std::move(on_done)]() mutable {
+              PollPurge(std::move(request), std::move(work), deadline, std::move(on_done));
+            });
+      });
+}
+
 void CatalogClient::DropTable(const std::string& name, MonotonicTime deadline,
                               StatusCallback on_done) {
   proto::DropTableRequest request;
@@ -126,45 +242,59 @@ void CatalogClient::DropTable(const std::string& name, MonotonicTime deadline,
 
 void CatalogClient::ListTables(MonotonicTime deadline,
                                ResultCallback<std::vector<TableDescriptionRef>> on_done) {
-  FetchTablePage(/*first_table_id=*/0, {}, deadline, std::move(on_done));
+  FetchTablePage({}, {}, deadline, [on_done = std::move(on_done)](const auto& infos) mutable {
+    if (!infos.ok()) return on_done(infos.status());
+    std::vector<TableDescriptionRef> tables;
+    for (const proto::TableInfo& info : *infos) {
+      absl::StatusOr<TableDescriptionRef> table = DecodeTableInfo(info);
+      if (!table.ok()) return on_done(table.status());
+      tables.push_back(*std::move(table));
+    }
+    on_done(std::move(tables));
+  });
 }
 
-void CatalogClient::FetchTablePage(uint64_t first_table_id, std::vector<TableDescriptionRef> tables,
-                                   MonotonicTime deadline,
-                                   ResultCallback<std::vector<TableDescriptionRef>> on_done) {
+void CatalogClient::ListTableNames(MonotonicTime deadline,
+                                   ResultCallback<std::vector<std::string>> on_done) {
+  proto::ListTablesRequest request;
+  request.set_needs_only_names(true);
+  FetchTablePage(request, {}, deadline, [on_done = std::move(on_done)](const auto& infos) mutable {
+    if (!infos.ok()) return on_done(infos.status());
+    std::vector<std::string> names;
+    for (const proto::TableInfo& info : *infos) names.push_back(info.name());
+    on_done(std::move(names));
+  });
+}
+
+void CatalogClient::FetchTablePage(proto::ListTablesRequest request,
+                                   std::vector<proto::TableInfo> tables, MonotonicTime deadline,
+                                   ResultCallback<std::vector<proto::TableInfo>> on_done) {
   // A master that encodes a much larger response seems silent.
   constexpr uint64_t kPageBytes = 8 * kMiB;
-  proto::ListTablesRequest request;
-  request.set_first_table_id(first_table_id);
   request.set_page_bytes(kPageBytes);
   masters_.Call<proto::ListTablesResponse>(
-      proto::METHOD_LIST_TABLES, std::move(request), deadline,
-      [this, tables = std::move(tables), deadline,
+      proto::METHOD_LIST_TABLES, request, deadline,
+      [this, request, tables = std::move(tables), deadline,
        on_done = std::move(on_done)](const auto& response) mutable {
         if (!response.ok()) return on_done(response.status());
-        for (const proto::TableInfo& info : response->tables()) {
-          absl::StatusOr<TableDescriptionRef> table = DecodeTableInfo(info);
-          if (!table.ok()) return on_done(table.status());
-          tables.push_back(*std::move(table));
+        tables.insert(tables.end(), response->tables().begin(), response->tables().end());
+        request.set_first_table_id(response->next_table_id());
+        if (request.first_table_id() == 0) {
+          std::ranges::sort(tables, {}, &proto::TableInfo::name);
+          if (std::ranges::adjacent_find(tables, {}, &proto::TableInfo::name) == tables.end()) {
+            return on_done(std::move(tables));
+          }
+          tables.clear();  // A name has passed to another table between two pages.
         }
-        if (response->next_table_id() != 0) {
-          return FetchTablePage(response->next_table_id(), std::move(tables), deadline,
-                                std::move(on_done));
-        }
-        std::ranges::sort(tables, {}, &TableDescription::name);
-        // A name has passed to another table between two pages.
-        if (std::ranges::adjacent_find(tables, {}, &TableDescription::name) != tables.end()) {
-          return ListTables(deadline, std::move(on_done));
-        }
-        on_done(std::move(tables));
+        FetchTablePage(request, std::move(tables), deadline, std::move(on_done));
       });
 }
 
-void CatalogClient::ListLocations(TableId table_id, MonotonicTime deadline,
+void CatalogClient::ListLocations(const TableDescription& table, MonotonicTime deadline,
                                   ResultCallback<std::vector<TabletLocation>> on_done) {
   using Listing = TabletListing<TabletLocation>;
   FetchLocationPage(std::make_unique<Listing>(
-      Listing{table_id, [deadline] { return deadline; }, std::move(on_done)}));
+      Listing{table.id, [deadline] { return deadline; }, std::move(on_done), table.schema}));
 }
 
 void CatalogClient::ListTabletIds(TableId table_id, Duration page_timeout,
@@ -179,6 +309,7 @@ template <typename Element>
 void CatalogClient::FetchLocationPage(std::unique_ptr<TabletListing<Element>> listing) {
   proto::GetLocationsRequest request;
   request.set_table_id(listing->table_id.value());
+  request.set_supports_splits(true);
   request.set_partition_start(listing->start_key);
   request.set_max_tablet_count(context_.options().lookup_tablet_count);
   const MonotonicTime deadline = listing->compute_page_deadline();
@@ -198,7 +329,7 @@ void CatalogClient::FetchLocationPage(std::unique_ptr<TabletListing<Element>> li
           return FetchLocationPage(std::move(listing));
         }
         for (const rpc::IndexedLocation& location : *locations) {
-          AppendTablet(*response, location, listing->tablets);
+          AppendTablet(*response, location, listing->schema.get(), listing->tablets);
         }
         if (!response->has_more() || locations->empty()) {
           return listing->on_done(std::move(listing->tablets));

@@ -29,9 +29,11 @@ class ChecksumVerifier : public std::enable_shared_from_this<ChecksumVerifier> {
       : context_(context),
         survey_(survey),
         batch_timeout_(batch_timeout),
-        on_done_(std::move(on_done)) {
-    tablets_.reserve(targets.size());
-    for (ChecksumTarget& target : targets) tablets_.push_back({.target = std::move(target)});
+        on_done_(std::move(on_done)),
+        target_count_(targets.size()) {
+    for (ChecksumTarget& target : targets) {
+      tablets_.push_back({.target = std::move(target), .outcome_index = tablets_.size()});
+    }
   }
 
   void StartRound() {
@@ -54,6 +56,7 @@ class ChecksumVerifier : public std::enable_shared_from_this<ChecksumVerifier> {
     bool NeedsRound() const { return !HasVerdict() && !has_timed_out; }
 
     ChecksumTarget target;
+    size_t outcome_index = 0;
     uint32_t agreeing_count = 0;
     bool has_timed_out = false;
     uint64_t row_count = 0;  // The leader's.
@@ -202,6 +205,15 @@ class ChecksumVerifier : public std::enable_shared_from_this<ChecksumVerifier> {
                    bool is_from_leader) {
     ServerIds& servers = tablet.target.servers;
     if (error.code() == proto::TabletError::TABLET_DROPPED) servers.resize(tablet.agreeing_count);
+    if (error.code() == proto::TabletError::TABLET_SPLIT && !tablet.HasVerdict()) {
+      // The children start on the parent's servers, and their outcomes become the parent's.
+      for (const uint64_t id : {error.split().left_tablet_id(), error.split().right_tablet_id()}) {
+        tablets_.push_back(
+            {.target = {TabletId(id), servers}, .outcome_index = tablet.outcome_index});
+      }
+      servers.resize(tablet.agreeing_count);
+      last_round_number_ = round_count_ + kMaxRoundCount;
+    }
     RecordProblem(tablet, server_id,
                   absl::StrCat(proto::TabletError::Code_Name(error.code()), " ", error.message()));
     const auto leader = std::ranges::find(servers, ServerId(error.hint().leader_id()));
@@ -240,7 +252,7 @@ class ChecksumVerifier : public std::enable_shared_from_this<ChecksumVerifier> {
   }
 
   void EndRound() {
-    if (round_count_ == kMaxRoundCount ||
+    if (round_count_ == last_round_number_ ||
         std::ranges::none_of(tablets_, &TabletState::NeedsRound)) {
       return Finish();
     }
@@ -249,12 +261,12 @@ class ChecksumVerifier : public std::enable_shared_from_this<ChecksumVerifier> {
   }
 
   void Finish() {
-    std::vector<ChecksumOutcome> outcomes(tablets_.size());
-    for (size_t index = 0; index < tablets_.size(); ++index) {
-      TabletState& tablet = tablets_[index];
-      if (tablet.HasVerdict() && !tablet.outcome.is_mismatch) continue;
-      outcomes[index] = std::move(tablet.outcome);
-      if (outcomes[index].problem.empty()) outcomes[index].problem = "a replica gave no checksum";
+    std::vector<ChecksumOutcome> outcomes(target_count_);
+    for (TabletState& tablet : tablets_) {
+      ChecksumOutcome& outcome = outcomes[tablet.outcome_index];
+      if (outcome.is_mismatch || (tablet.HasVerdict() && !tablet.outcome.is_mismatch)) continue;
+      outcome = std::move(tablet.outcome);
+      if (outcome.problem.empty()) outcome.problem = "a replica gave no checksum";
     }
     on_done_(std::move(outcomes));
   }
@@ -263,10 +275,12 @@ class ChecksumVerifier : public std::enable_shared_from_this<ChecksumVerifier> {
   const ReplicaSurvey& survey_;
   const Duration batch_timeout_;
   absl::AnyInvocable<void(std::vector<ChecksumOutcome>)> on_done_;
-  std::vector<TabletState> tablets_;
+  const size_t target_count_;
+  std::deque<TabletState> tablets_;  // The targets, and then the children of those that split.
   std::deque<LeaderWork> queue_;
   size_t running_batch_count_ = 0;
   int round_count_ = 0;
+  int last_round_number_ = kMaxRoundCount;
 };
 
 }  // namespace

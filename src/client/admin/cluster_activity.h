@@ -1,6 +1,8 @@
 // `nyala cluster activity`.
 #pragma once
 
+#include <vector>
+
 #include "diagnosis/activity.h"
 #include "nyala/types.h"
 
@@ -19,6 +21,15 @@ inline ClusterActivity ConvertActivity(const proto::GetActivityResponse& respons
          traffic.writes().requests_per_second(), traffic.gets().requests_per_second(),
          traffic.scans().requests_per_second(), diagnosis::GetBytesPerSecond(traffic)});
   }
+  const auto convert_usages = [](const auto& usages, std::vector<ClusterActivity::Usage>& output) {
+    for (const proto::Usage& usage : usages) {
+      output.push_back(
+          {usage.id(), usage.name(), diagnosis::GetLoadPercent(usage.load()), usage.data_bytes()});
+    }
+  };
+  convert_usages(response.servers(), activity.servers);
+  convert_usages(response.tables(), activity.tables);
+  convert_usages(response.tablets(), activity.tablets);
   return activity;
 }
 

@@ -162,6 +162,9 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
             if (call.tserver == nullptr) call.facts->set_is_live(reply->message.is_active());
           } else if (is_retried) {
             self->queue_.push_back(call);
+          } else if (absl::IsUnauthenticated(reply.status()) &&
+                     !IsConnectionFailure(reply.status())) {
+            self->health_.refusal = reply.status();
           }
           if (call.tserver != nullptr && !is_retried) {
             UpdateServerStatus(reply.ok() ? &reply->message : nullptr, *call.tserver);

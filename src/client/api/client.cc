@@ -49,6 +49,7 @@ client::ResultCallback<client::TableHandleRef> WrapTable(std::shared_ptr<client:
 absl::StatusOr<Client> Client::Connect(ClientOptions options) {
   client::CoreOptions core_options{.lookup_tablet_count = options.lookup_tablet_count};
   NYALA_ASSIGN_OR_RETURN(core_options.master_addresses, ParseMasterAddresses(options.masters));
+  core_options.rpc.user_name = std::move(options.acting_user_name);
   if (options.lookup_tablet_count == 0) {
     return absl::InvalidArgumentError("lookup_tablet_count must be positive");
   }
@@ -98,6 +99,14 @@ Future<absl::StatusOr<std::vector<TableDescriptionRef>>> Client::ListTablesAsync
     Duration timeout) const {
   return host_->StartOperation<absl::StatusOr<std::vector<TableDescriptionRef>>>(
       [timeout](ClientCore& core, auto promise) { core.ListTables(timeout, std::move(promise)); });
+}
+
+Future<absl::StatusOr<std::vector<std::string>>> Client::ListTableNamesAsync(
+    Duration timeout) const {
+  return host_->StartOperation<absl::StatusOr<std::vector<std::string>>>(
+      [timeout](ClientCore& core, auto promise) {
+        core.ListTableNames(timeout, std::move(promise));
+      });
 }
 
 Future<absl::StatusOr<Scanner>> Client::OpenScanTokenAsync(std::string token,
@@ -170,6 +179,35 @@ Future<absl::StatusOr<uint32_t>> Client::FinalizeUpgradeAsync(Duration timeout) 
   return host_->StartOperation<absl::StatusOr<uint32_t>>([timeout](ClientCore& core, auto promise) {
     core.FinalizeUpgrade(timeout, std::move(promise));
   });
+}
+
+Future<absl::Status> Client::AddGrantAsync(Grant grant, Duration timeout) const {
+  return host_->StartOperation<absl::Status>(
+      [grant = std::move(grant), timeout](ClientCore& core, auto promise) {
+        core.AddGrant(grant, timeout, std::move(promise));
+      });
+}
+
+Future<absl::Status> Client::RevokeGrantsAsync(Grant filter, Duration timeout) const {
+  return host_->StartOperation<absl::Status>(
+      [filter = std::move(filter), timeout](ClientCore& core, auto promise) {
+        core.RevokeGrants(filter, timeout, std::move(promise));
+      });
+}
+
+Future<absl::Status> Client::RevokeCertificateAsync(std::string serial_number,
+                                                    Duration timeout) const {
+  return host_->StartOperation<absl::Status>(
+      [serial_number = std::move(serial_number), timeout](ClientCore& core, auto promise) {
+        core.RevokeCertificate(serial_number, timeout, std::move(promise));
+      });
+}
+
+Future<absl::StatusOr<AccessPolicy>> Client::GetAccessPolicyAsync(Duration timeout) const {
+  return host_->StartOperation<absl::StatusOr<AccessPolicy>>(
+      [timeout](ClientCore& core, auto promise) {
+        core.GetAccessPolicy(timeout, std::move(promise));
+      });
 }
 
 Future<ClusterHealth> Client::CheckClusterAsync(ClusterCheckOptions options) const {

@@ -116,18 +116,6 @@ Future<WriteResult> ClientHost::StartBoundedWrite(std::shared_ptr<WriteOperation
   return future;
 }
 
-Future<Scanner::ReadResult> ClientHost::StartBatchRead(std::shared_ptr<ScanStream> stream) {
-  return StartOperation<Scanner::ReadResult>(
-      [&reads = slot_->batch_reads, stream = std::move(stream)](ClientCore& /*core*/,
-                                                                auto promise) {
-        const auto read = reads.insert(reads.end(), {stream, std::move(promise)});
-        stream->ReadBatch([&reads, read](Scanner::ReadResult result) {
-          read->promise(std::move(result));
-          reads.erase(read);
-        });
-      });
-}
-
 ScannerState::~ScannerState() {
   host->RunOnCore([released = std::move(stream)](ClientCore& /*core*/) {});
 }

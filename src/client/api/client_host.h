@@ -109,14 +109,26 @@ class ClientHost {
   Future<WriteResult> StartBoundedWrite(std::shared_ptr<WriteOperation> operation,
                                         Duration timeout);
 
-  Future<Scanner::ReadResult> StartBatchRead(std::shared_ptr<ScanStream> stream);
+  // Runs `stream->ReadBatch(arguments..., on_done)` on the loop.
+  template <typename Result, typename Stream, typename... Arguments>
+  Future<Result> StartBatchRead(std::shared_ptr<Stream> stream, Arguments... arguments) {
+    return StartOperation<Result>([&reads = slot_->batch_reads, stream = std::move(stream),
+                                   arguments...](ClientCore& /*core*/, auto promise) {
+      const auto read = reads.insert(
+          reads.end(), {stream, std::make_shared<Promise<Result>>(std::move(promise))});
+      stream->ReadBatch(arguments..., [&reads, read](Result result) {
+        (*std::static_pointer_cast<Promise<Result>>(read->promise))(std::move(result));
+        reads.erase(read);
+      });
+    });
+  }
 
   const Metrics& metrics() const { return slot_->metrics; }
 
  private:
   struct BatchRead {
-    std::shared_ptr<ScanStream> stream;
-    Promise<Scanner::ReadResult> promise;
+    std::shared_ptr<void> stream;
+    std::shared_ptr<void> promise;
   };
 
   struct CoreSlot {

@@ -17,12 +17,29 @@ Future<absl::StatusOr<TableDescriptionRef>> Table::RefreshAsync(Duration timeout
 }
 
 Future<WriteResult> Table::WriteAsync(Operation operation, RowBatch rows, Duration timeout) const {
-  return host_->StartBoundedWrite(client::PrepareWrite(*handle_, operation, std::move(rows)),
-                                  timeout);
+  return WriteAsync(RowOperation{operation, std::move(rows)}, timeout);
 }
 
 WriteResult Table::Write(Operation operation, RowBatch rows, Duration timeout) const {
-  return host_->StartWrite(client::PrepareWrite(*handle_, operation, std::move(rows)), timeout)
+  return Write(RowOperation{operation, std::move(rows)}, timeout);
+}
+
+Future<WriteResult> Table::WriteAsync(RowOperation operation, Duration timeout) const {
+  return host_->StartBoundedWrite(client::PrepareWrite(*handle_, std::move(operation)), timeout);
+}
+
+WriteResult Table::Write(RowOperation operation, Duration timeout) const {
+  return host_->StartWrite(client::PrepareWrite(*handle_, std::move(operation)), timeout).Get();
+}
+
+Future<WriteResult> Table::WriteAtomicallyAsync(std::vector<RowOperation> operations,
+                                                Duration timeout) const {
+  return host_->StartBoundedWrite(client::PrepareAtomicWrite(*handle_, std::move(operations)),
+                                  timeout);
+}
+
+WriteResult Table::WriteAtomically(std::vector<RowOperation> operations, Duration timeout) const {
+  return host_->StartWrite(client::PrepareAtomicWrite(*handle_, std::move(operations)), timeout)
       .Get();
 }
 
@@ -71,6 +88,21 @@ Future<absl::Status> Table::AlterAsync(TableAlteration alteration, Duration time
   });
 }
 
+Future<absl::Status> Table::SplitTabletsAsync(std::vector<PrimaryKey> keys,
+                                              Duration timeout) const {
+  return host_->StartOperation<absl::Status>(
+      [handle = handle_, keys = std::move(keys), timeout](ClientCore& core, auto promise) {
+        core.SplitTablets(*handle, keys, timeout, std::move(promise));
+      });
+}
+
+Future<absl::Status> Table::PurgeAsync(PurgeOptions options) const {
+  return host_->StartOperation<absl::Status>(
+      [handle = handle_, options](ClientCore& core, auto promise) {
+        core.PurgeTable(*handle, options, std::move(promise));
+      });
+}
+
 Future<absl::StatusOr<std::vector<TabletLocation>>> Table::ListTabletsAsync(
     Duration timeout) const {
   return host_->StartOperation<absl::StatusOr<std::vector<TabletLocation>>>(
@@ -84,7 +116,7 @@ Timestamp Scanner::GetTimestamp() const { return state_->stream->GetTimestamp();
 const std::vector<Column>& Scanner::GetColumns() const { return state_->stream->GetColumns(); }
 
 Future<Scanner::ReadResult> Scanner::ReadBatchAsync() const {
-  return state_->host->StartBatchRead(state_->stream);
+  return state_->host->StartBatchRead<ReadResult>(state_->stream);
 }
 
 }  // namespace nyala

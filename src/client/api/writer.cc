@@ -94,15 +94,37 @@ Writer::Writer(Table table, WriterOptions options)
     : table_(std::move(table)), state_(std::make_shared<State>(options)) {}
 
 Future<WriteResult> Writer::WriteAsync(Operation operation, RowBatch rows, Duration timeout) {
-  const PreparedWrite write = PrepareWrite(operation, std::move(rows));
+  return StartWrite(PrepareWrite(operation, std::move(rows)), timeout);
+}
+
+Future<WriteResult> Writer::WriteAsync(RowOperation operation, Duration timeout) {
+  return StartWrite(PrepareWrite(std::move(operation)), timeout);
+}
+
+Future<WriteResult> Writer::WriteAtomicallyAsync(std::vector<RowOperation> operations,
+                                                 Duration timeout) {
+  return StartWrite(PrepareAtomicWrite(std::move(operations)), timeout);
+}
+
+Future<WriteResult> Writer::StartWrite(const PreparedWrite& write, Duration timeout) {
   while (true) {
     if (auto future = TryWriteAsync(write, timeout, kMaxTimeout)) return *std::move(future);
   }
 }
 
 Writer::PreparedWrite Writer::PrepareWrite(Operation operation, RowBatch rows) const {
-  PreparedWrite write = client::PrepareWrite(*table_.handle_, operation, std::move(rows));
-  if (operation == Operation::kDelete) write->deletable_columns = state_->options.deletable_columns;
+  return PrepareWrite(RowOperation{operation, std::move(rows)});
+}
+
+Writer::PreparedWrite Writer::PrepareWrite(RowOperation operation) const {
+  PreparedWrite write = client::PrepareWrite(*table_.handle_, std::move(operation));
+  write->SetDeletableColumns(state_->options.deletable_columns);
+  return write;
+}
+
+Writer::PreparedWrite Writer::PrepareAtomicWrite(std::vector<RowOperation> operations) const {
+  PreparedWrite write = client::PrepareAtomicWrite(*table_.handle_, std::move(operations));
+  write->SetDeletableColumns(state_->options.deletable_columns);
   return write;
 }
 

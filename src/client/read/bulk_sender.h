@@ -26,6 +26,7 @@ class BulkSender {
   void SendRequest(Server& leader, proto::Method method, rpc::Lane lane, Message& message,
                    OnReply on_reply) {
     context_.runtime().metrics.CountEvent("tserver_requests_total");
+    message.mutable_header()->set_supports_splits(true);
     message.mutable_header()->set_observed_timestamp(
         std::max<Timestamp>(message.header().observed_timestamp(), context_.observed_timestamp()));
     rpc::CallOptions options =

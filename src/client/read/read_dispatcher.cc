@@ -20,7 +20,8 @@ bool ReadDispatcher::CanConfirmByClient(const Request& request) {
     return IsHealthy(server) && server->relay == nullptr &&
            server->last_response_time >= min_response_time;
   };
-  return request.calls.size() == 1 && call.encoded_keys.size() == 1 && !call.was_sent &&
+  return !busy_leaders_.contains(request.destination.server) && request.calls.size() == 1 &&
+         call.encoded_keys.size() == 1 && !call.was_sent &&
          (!last_call || last_call->IsAbandoned()) && call.tablet->voters.size() == 3 &&
          std::ranges::all_of(call.tablet->voters, is_direct);
 }
@@ -64,6 +65,11 @@ void ReadDispatcher::HandleResult(Request& request, TermQuery* term_query,
   if (!reader.ok() || values.empty() || values.size() > call->encoded_keys.size() ||
       (result.term() != 0 && term_query == nullptr)) {
     return RetryMalformedResult(request, std::move(call));
+  }
+  if (result.prefers_leader_confirmation()) {
+    busy_leaders_.insert(request.destination.server);
+  } else {
+    busy_leaders_.erase(request.destination.server);
   }
   if (result.term() == 0) return call->OnRowsRead(values);
   // `values` refer to `attachment`.

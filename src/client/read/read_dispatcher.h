@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "absl/container/flat_hash_set.h"
 #include "client/read/term_query.h"
 #include "client/routing/tablet_dispatcher.h"
 #include "proto/tserver_read.pb.h"
@@ -36,6 +37,8 @@ class ReadDispatcher : public TabletDispatcher {
                     const SharedBuffer& attachment);
 
   std::weak_ptr<TabletCall> last_call_;
+  // The servers whose last result asked for confirmations by the leader.
+  absl::flat_hash_set<const Server*> busy_leaders_;
 };
 
 }  // namespace nyala::client

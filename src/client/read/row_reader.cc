@@ -8,7 +8,7 @@ namespace nyala::client {
 namespace {
 
 // Its timer owns it. All rows of the result are in one schema version, so an outdated schema or a
-// dropped tablet starts a new round for every key.
+// dropped tablet starts a new round for every key. A split moves only the keys of its tablet.
 class RowReader : public std::enable_shared_from_this<RowReader> {
  public:
   RowReader(CoreContext& context, ReadDispatcher& dispatcher, CachedTable& table,
@@ -53,7 +53,9 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     }
 
     bool IsAbandoned() const override { return reader == nullptr; }
-    void OnFailure(const CallFailure& failure) override { reader->HandleFailure(failure); }
+    void OnFailure(const CallFailure& failure) override {
+      std::exchange(reader, nullptr)->HandleFailure(*this, failure);
+    }
     void OnRowsRead(std::span<const std::optional<std::string_view>> values) override {
       std::exchange(reader, nullptr)->HandleRows(*this, values);
     }
@@ -63,8 +65,14 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     absl::InlinedVector<size_t, 1> key_indexes;  // The first are those of `encoded_keys`.
   };
 
+  using OpenCalls = absl::flat_hash_map<TabletId, Call*>;
+
+  void AssignBucket(Key& key) const {
+    table_.bucket_layout().AssignBucket(key.partition_key = key.hashed_key);
+  }
+
   void AssignBuckets() {
-    for (Key& key : keys_) table_.bucket_layout().AssignBucket(key.partition_key = key.hashed_key);
+    for (Key& key : keys_) AssignBucket(key);
   }
 
   void StartRound() {
@@ -96,21 +104,41 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   void DispatchCalls() {
     result_.table = table_.description();
     result_.rows.assign(keys_.size(), std::nullopt);
-    absl::flat_hash_map<TabletId, Call*> open_calls;
+    pending_call_count_ = 0;
+    OpenCalls open_calls;
     for (size_t index = 0; index < keys_.size(); ++index) {
       const Key& key = keys_[index];
       if (key.has_no_range) continue;
-      const TabletRef& tablet = *table_.FindTablet(key.partition_key, key.encoded);
-      Call*& call = open_calls[tablet->id];
-      if (call == nullptr || call->key_indexes.size() >= context_.options().max_read_key_count) {
-        call = calls_.emplace_back(std::make_shared<Call>(*this, tablet, calls_.size())).get();
-      }
-      call->key_indexes.push_back(index);
-      call->AddKey(key);
+      DispatchKey(index, *table_.FindTablet(key.partition_key, key.encoded), open_calls);
     }
-    pending_call_count_ = calls_.size();
-    for (const std::shared_ptr<Call>& call : calls_) dispatcher_.Dispatch(call);
     if (calls_.empty()) FinishWithoutTablets();
+  }
+
+  // A dispatched call is sent in a later task, so it can take more keys until then.
+  void DispatchKey(size_t key_index, const TabletRef& tablet, OpenCalls& open_calls) {
+    Call*& call = open_calls[tablet->id];
+    if (call == nullptr || call->key_indexes.size() >= context_.options().max_read_key_count) {
+      call = calls_.emplace_back(std::make_shared<Call>(*this, tablet, calls_.size())).get();
+      dispatcher_.Dispatch(calls_.back());
+      ++pending_call_count_;
+    }
+    call->key_indexes.push_back(key_index);
+    call->AddKey(keys_[key_index]);
+  }
+
+  void DispatchToDescendants(const Call& call) {
+    --pending_call_count_;
+    OpenCalls open_calls;
+    for (const size_t index : call.key_indexes) {
+      Key& key = keys_[index];
+      AssignBucket(key);
+      const TabletRef* tablet = table_.FindTablet(key.partition_key, key.encoded);
+      if (tablet == nullptr) {
+        AbandonCalls();
+        return StartRound();
+      }
+      DispatchKey(index, *tablet, open_calls);
+    }
   }
 
   // No tablet has checked the schema, so only the lookup can show that it is outdated.
@@ -149,7 +177,8 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     dispatcher_.Dispatch(next_call);
   }
 
-  void HandleFailure(const CallFailure& failure) {
+  void HandleFailure(const Call& call, const CallFailure& failure) {
+    if (failure.code == proto::TabletError::TABLET_SPLIT) return DispatchToDescendants(call);
     AbandonCalls();
     if (failure.code == proto::TabletError::TABLET_DROPPED) return StartRound();
     if (failure.code != proto::TabletError::SCHEMA_OUTDATED) return Finish(failure.status);

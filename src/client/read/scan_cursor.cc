@@ -6,7 +6,8 @@ namespace nyala::client {
 
 struct ScanCursor::Call : PageCall {
   Call(ScanCursor& cursor, const PageRequest& request)
-      : PageCall(cursor.table_, cursor.plan_.tablets.GetTablet(cursor.plan_index_)),
+      : PageCall(cursor.table_, cursor.plan_.tablets.FindCurrentTablet(cursor.plan_index_,
+                                                                       cursor.unread_keys_.lower)),
         cursor(&cursor),
         request(request) {}
 
@@ -22,15 +23,31 @@ struct ScanCursor::Call : PageCall {
   const PageRequest request;
 };
 
+ScanCursor::ScanCursor(Owner& owner, CachedTable& table, ScanPlan& plan, size_t plan_index,
+                       std::string resume_key)
+    : owner_(owner),
+      table_(table),
+      plan_(plan),
+      plan_index_(plan_index),
+      unread_keys_(schema::IntersectRanges(plan.tablets.GetBounds(plan_index).primary_keys,
+                                           plan.primary_keys)) {
+  if (resume_key > unread_keys_.lower) unread_keys_.lower = std::move(resume_key);
+}
+
 std::shared_ptr<PageCall> ScanCursor::CreateCall(const PageRequest& request, ScanReplicas replicas,
                                                  Random& random) {
   AbandonCall();
   call_ = std::make_shared<Call>(*this, request);
-  call_->start_key = resume_key_;
+  call_->start_key = unread_keys_.lower;
+  if (call_->tablet->bounds.primary_keys.Contains(unread_keys_.upper)) {
+    call_->end_key = unread_keys_.upper;
+  }
   call_->byte_count = request.byte_count;
   if (!std::exchange(is_replica_selected_, true)) {
     follower_ = SelectFollower(*call_->tablet, replicas, random);
   }
+  // The fence is an entry of the planned tablet's log.
+  if (call_->tablet->id != plan_.tablets.GetTabletId(plan_index_)) follower_ = nullptr;
   call_->follower = follower_;
   if (follower_ != nullptr) call_->fence = plan_.fences[plan_index_];
   return call_;
@@ -58,9 +75,11 @@ Server* ScanCursor::SelectFollower(const Tablet& tablet, ScanReplicas replicas,
 
 void ScanCursor::HandlePage(ColumnBatch rows, std::optional<std::string> resume_key) {
   const PageRequest request = call_->request;
-  const bool has_more = resume_key.has_value();
+  const std::string& tablet_end = call_->tablet->bounds.primary_keys.upper;
+  if (!tablet_end.empty() && (!resume_key || *resume_key > tablet_end)) resume_key = tablet_end;
+  const bool has_more = resume_key && unread_keys_.Contains(*resume_key);
   if (call_->last_server != nullptr) follower_ = nullptr;
-  if (has_more && request.byte_count != 0) resume_key_ = *std::move(resume_key);
+  if (has_more && request.byte_count != 0) unread_keys_.lower = *std::move(resume_key);
   AbandonCall();
   owner_.OnPageRead(request, std::move(rows), has_more);
 }

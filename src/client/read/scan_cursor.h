@@ -15,6 +15,8 @@
 namespace nyala::client {
 
 // Holds the key at which the next page starts, the replica that serves it, and at most one call.
+// If the tablet splits, the cursor continues through its descendants in key order, so its owner
+// sees one sequence of pages.
 class ScanCursor {
  public:
   // Either method may destroy the cursor.
@@ -31,12 +33,7 @@ class ScanCursor {
 
   // Reads the tablet at `plan_index` of `plan.tablets`, from `resume_key` on.
   ScanCursor(Owner& owner, CachedTable& table, ScanPlan& plan, size_t plan_index,
-             std::string resume_key)
-      : owner_(owner),
-        table_(table),
-        plan_(plan),
-        plan_index_(plan_index),
-        resume_key_(std::move(resume_key)) {}
+             std::string resume_key);
   ScanCursor(const ScanCursor&) = delete;
   ScanCursor& operator=(const ScanCursor&) = delete;
   // Uses nothing of the core, which may be gone.
@@ -61,7 +58,7 @@ class ScanCursor {
   CachedTable& table_;
   ScanPlan& plan_;
   const size_t plan_index_;
-  std::string resume_key_;
+  schema::KeyRange unread_keys_;
   std::shared_ptr<Call> call_;
   bool is_replica_selected_ = false;
   Server* follower_ = nullptr;  // Serves every page until one of its attempts fails.

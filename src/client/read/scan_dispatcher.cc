@@ -74,6 +74,7 @@ void ScanDispatcher::SendRequest(const RequestRef& request) {
     scan.set_tablet_id(call->tablet->id.value());
     const auto& page_call = static_cast<const PageCall&>(*call);
     scan.set_start_key(page_call.start_key);
+    if (!page_call.end_key.empty()) scan.set_end_key(page_call.end_key);
     if (call->IsFollowerAttempt(request->destination.server)) {
       scan.mutable_fence_entry()->set_index(page_call.fence.entry_index);
       scan.mutable_fence_entry()->set_timestamp(page_call.fence.entry_timestamp);

@@ -46,7 +46,8 @@ struct PageCall : TabletCall {
 
   std::shared_ptr<ScanParameters> parameters;
   std::string start_key;
-  TabletFence fence;  // Sent to `follower`.
+  std::string end_key;  // Empty unless the scan ends inside the tablet.
+  TabletFence fence;    // Sent to `follower`.
 };
 
 class ScanDispatcher : public TabletDispatcher {

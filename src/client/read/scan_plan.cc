@@ -11,10 +11,12 @@ namespace nyala::client {
 namespace {
 
 // Version 2 adds `replicas`, version 3 `encoded_query`, and version 4 implies
-// `ignores_column_names`. A token has the lowest version that can express it.
+// `ignores_column_names`. Version 5 stores that flag, and adds the bounds of primary keys. A token
+// has the lowest version that can express it.
 constexpr uint64_t kReplicasFormatVersion = 2;
 constexpr uint64_t kQueryFormatVersion = 3;
 constexpr uint64_t kPositionalFormatVersion = 4;
+constexpr uint64_t kKeyBoundsFormatVersion = 5;
 constexpr char kIsDeletedColumnName[] = "_is_deleted";
 
 // Rows that tie would otherwise be chosen by their order of arrival.
@@ -123,6 +125,7 @@ absl::Status BindOptions(const ScanOptions& options, ScanPlan& plan) {
                                                      "'; rename the table's column of that name"));
     }
     spec.change_start = std::max<Timestamp>(*options.change_start_timestamp, 1);
+    spec.returns_start_states = options.returns_start_states;
   }
   if (options.deletion_start_timestamp) {
     spec.deletion_start = std::max<Timestamp>(*options.deletion_start_timestamp, 1);
@@ -150,13 +153,19 @@ std::string ScanToken::Encode() const {
   uint64_t version = replicas != ScanReplicas::kLeader ? kReplicasFormatVersion : 1;
   if (!encoded_query.empty()) version = kQueryFormatVersion;
   if (ignores_column_names) version = kPositionalFormatVersion;
+  if (bounds.primary_keys != schema::KeyRange()) version = kKeyBoundsFormatVersion;
   AppendVarint(bytes, version, cluster_id.value(), table_id.value(), timestamp, schema_version,
                is_ordered, limit.has_value(), limit.value_or(0));
   AppendLengthPrefixed(bytes, spec.Encode());
-  AppendLengthPrefixed(bytes, partition.lower);
-  AppendLengthPrefixed(bytes, partition.upper);
+  AppendLengthPrefixed(bytes, bounds.partition.lower);
+  AppendLengthPrefixed(bytes, bounds.partition.upper);
   if (version >= kReplicasFormatVersion) AppendVarint(bytes, static_cast<uint8_t>(replicas));
   if (version >= kQueryFormatVersion) AppendLengthPrefixed(bytes, encoded_query);
+  if (version >= kKeyBoundsFormatVersion) {
+    AppendVarint(bytes, ignores_column_names);
+    AppendLengthPrefixed(bytes, bounds.primary_keys.lower);
+    AppendLengthPrefixed(bytes, bounds.primary_keys.upper);
+  }
   AppendFixed(bytes, ComputeChecksum(bytes));
   return bytes;
 }
@@ -164,7 +173,7 @@ std::string ScanToken::Encode() const {
 absl::StatusOr<ScanToken> ScanToken::Decode(std::string_view bytes) {
   ByteReader reader(bytes);
   const uint64_t version = reader.ReadVarint();
-  const bool is_known_version = version >= 1 && version <= kPositionalFormatVersion;
+  const bool is_known_version = version >= 1 && version <= kKeyBoundsFormatVersion;
   ScanToken token;
   token.ignores_column_names = version == kPositionalFormatVersion;
   token.cluster_id = ClusterId(reader.ReadVarint());
@@ -175,11 +184,16 @@ absl::StatusOr<ScanToken> ScanToken::Decode(std::string_view bytes) {
   const bool has_limit = reader.ReadVarint() != 0;
   if (const uint64_t limit = reader.ReadVarint(); has_limit) token.limit = limit;
   const std::string_view encoded_spec = reader.ReadLengthPrefixed();
-  token.partition.lower = reader.ReadLengthPrefixed();
-  token.partition.upper = reader.ReadLengthPrefixed();
+  token.bounds.partition.lower = reader.ReadLengthPrefixed();
+  token.bounds.partition.upper = reader.ReadLengthPrefixed();
   if (version >= kReplicasFormatVersion)
     token.replicas = static_cast<ScanReplicas>(reader.ReadVarint());
   if (version >= kQueryFormatVersion) token.encoded_query = reader.ReadLengthPrefixed();
+  if (version >= kKeyBoundsFormatVersion) {
+    token.ignores_column_names = reader.ReadVarint() != 0;
+    token.bounds.primary_keys.lower = reader.ReadLengthPrefixed();
+    token.bounds.primary_keys.upper = reader.ReadLengthPrefixed();
+  }
   const uint64_t checksum =
       ComputeChecksum(bytes.substr(0, bytes.size() - reader.remaining().size()));
   if (!is_known_version || reader.ReadFixed<uint64_t>() != checksum || !reader.ok() ||

@@ -15,7 +15,7 @@
 
 namespace nyala::client {
 
-// One tablet's part of a scan.
+// One tablet's part of a scan. After a split, it covers that tablet's descendants.
 struct ScanToken {
   std::string Encode() const;
   static absl::StatusOr<ScanToken> Decode(std::string_view bytes);
@@ -26,7 +26,7 @@ struct ScanToken {
   schema::SchemaVersion schema_version = 0;  // In which `spec` is valid.
   schema::ScanSpec spec;
   std::string encoded_query;
-  schema::KeyRange partition;
+  schema::TabletBounds bounds;
   std::optional<uint64_t> limit;
   bool is_ordered = false;
   ScanReplicas replicas = ScanReplicas::kLeader;
@@ -63,6 +63,7 @@ struct ScanPlan {
   TableDescriptionRef table;
   Timestamp timestamp = 0;
   Timestamp planning_timestamp = 0;  // As in ScanRequest.
+  schema::KeyRange primary_keys;     // A token's. The scan reads no other row.
   schema::ScanSpec spec;
   std::string encoded_query;  // Empty if `spec` says everything.
   query::PreparedQuery query;

@@ -31,7 +31,7 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
         context_(services.context),
         table_(table),
         query_(std::move(query)),
-        bounds_{.partition = query_.token ? query_.token->partition : KeyRange()},
+        bounds_(query_.token ? query_.token->bounds : schema::TabletBounds()),
         deadline_(deadline),
         on_done_(std::move(on_done)) {}
 
@@ -54,7 +54,13 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
     }
 
     bool IsAbandoned() const override { return planner == nullptr; }
-    void OnFailure(const CallFailure& failure) override { planner->HandleFailure(failure); }
+    void OnFailure(const CallFailure& failure) override {
+      if (failure.code != proto::TabletError::TABLET_SPLIT) return planner->HandleFailure(failure);
+      ScanPlanner& owner = *std::exchange(planner, nullptr);
+      owner.RemoveCall(call_index);
+      owner.has_split_tablet_ = true;
+      owner.DispatchCalls();
+    }
     void OnConfirmed(const proto::GetTimestampResponse::TabletResult& result) override {
       ScanPlanner& owner = *std::exchange(planner, nullptr);
       owner.RemoveCall(call_index);
@@ -70,7 +76,8 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
 
   void StartRound() {
     if (table_.IsDescriptionOutdated()) return AwaitNewerDescription();
-    plan_ = {.table = table_.description()};
+    plan_ = {.table = table_.description(), .primary_keys = bounds_.primary_keys};
+    has_split_tablet_ = false;
     const schema::Schema& schema = *plan_.table->schema;
     if (const absl::Status status = BindScanQuery(query_, plan_); !status.ok()) {
       return is_refreshed_ ? Finish(AddTableName(*plan_.table, status)) : RefreshDescription();
@@ -137,6 +144,8 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
       queued_indexes_.pop_front();
     }
     if (!calls_.empty() || bulk_request_count_ != 0) return;
+    // The other calls have finished, so that one round finds the splits of all tablets.
+    if (has_split_tablet_) return StartRound();
     min_fence_ == 0 ? FixTimestamp() : CheckFences();
   }
 
@@ -190,10 +199,14 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
     const std::vector<KeyRange>& ranges = plan_.table->ranges;
     const size_t first_index = std::exchange(resumed_range_index_, 0);
     plan_.tablets = ScanTablets(context_.options().scan_window_tablet_count);
+    const schema::TabletBounds bounds{
+        bounds_.partition,
+        schema::IntersectRanges(bounds_.primary_keys,
+                                plan_.spec.DerivePrimaryKeyRange(*plan_.table->schema))};
     for (size_t index = first_index; index < ranges.size(); ++index) {
       const KeyRange& range = ranges[index];
       if (!MayMatchRange(range)) continue;
-      const OverlappingTablets tablets = table_.ListOverlappingTablets(range, bounds_, *pruner_);
+      const OverlappingTablets tablets = table_.ListOverlappingTablets(range, bounds, *pruner_);
       if (tablets.missing_partition_key) {
         resumed_range_index_ = index;
         return tablets.missing_partition_key;
@@ -415,7 +428,8 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
   const MonotonicTime deadline_;
   ResultCallback<ScanPlan> on_done_;
   TaskScheduler::TimerKey timer_;
-  bool is_refreshed_ = false;  // The description has been confirmed since the scan began.
+  bool is_refreshed_ = false;      // The description has been confirmed since the scan began.
+  bool has_split_tablet_ = false;  // In this round.
   RetryState fence_retry_;
   size_t resumed_range_index_ = 0;
   ScanPlan plan_;

@@ -11,13 +11,22 @@ void ScanTablets::AddTablet(const RangeLocationsRef& range, TabletHandle handle)
   slots_.push_back({static_cast<uint32_t>(ranges_.size() - 1), handle});
 }
 
-TabletRef ScanTablets::GetTablet(size_t index) {
+TabletRef ScanTablets::GetTablet(size_t index) { return UnpackTablet(slots_[index]); }
+
+TabletRef ScanTablets::FindCurrentTablet(size_t index, std::string_view primary_key) {
+  const Slot slot = slots_[index];
+  const RangeLocations& range = *ranges_[slot.range_index].locations;
+  return UnpackTablet(
+      {slot.range_index, range.FindHandle(range.GetBucket(slot.handle), primary_key)});
+}
+
+TabletRef ScanTablets::UnpackTablet(Slot slot) {
   if (ExceedsWindow() && ++unpacked_count_ >= window_size_) {
     unpacked_count_ = 0;
     for (const Range& range : ranges_) range.locations->PackIdleTablets();
   }
-  const Range& range = ranges_[slots_[index].range_index];
-  TabletRef tablet = range.locations->GetTablet(slots_[index].handle);
+  const Range& range = ranges_[slot.range_index];
+  TabletRef tablet = range.locations->GetTablet(slot.handle);
   if (range.generation != range.locations->generation()) {
     tablet = std::make_shared<Tablet>(*tablet);
     tablet->is_dropped = true;

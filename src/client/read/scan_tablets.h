@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 #include <vector>
 
 #include "client/routing/range_locations.h"
@@ -26,6 +27,8 @@ class ScanTablets {
 
   // The result is dropped if the tablet's range has been replaced since AddTablet().
   TabletRef GetTablet(size_t index);
+  // Likewise, but after a split the descendant that has `primary_key`, which is within the bounds.
+  TabletRef FindCurrentTablet(size_t index, std::string_view primary_key);
   TabletId GetTabletId(size_t index) const;
   schema::TabletBounds GetBounds(size_t index) const;
 
@@ -51,6 +54,8 @@ class ScanTablets {
     uint32_t range_index = 0;
     TabletHandle handle{};
   };
+
+  TabletRef UnpackTablet(Slot slot);
 
   size_t window_size_ = 0;
   size_t unpacked_count_ = 0;  // Since idle tablets were last packed.

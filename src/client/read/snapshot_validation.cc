@@ -71,6 +71,7 @@ absl::Status ValidateSnapshot(const ScanQuery& query, const ScanPlan& plan,
         " precedes the table's creation or its oldest recorded alteration; scan at timestamp ",
         table.min_scan_timestamp, " or later"));
   }
+  if (query.options.ignores_former_names) return absl::OkStatus();
   if (!query.token && oldest_timestamp < table.name_timestamp) {
     return MakeReusedNameError("table", table.name, oldest_timestamp, table.name_timestamp);
   }

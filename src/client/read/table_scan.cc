@@ -25,6 +25,11 @@ constexpr uint64_t kMaxShortScanRowCount = 512;
 // Whether each planned tablet has only higher primary keys than the previous one.
 bool AreTabletsInKeyOrder(const ScanPlan& plan) {
   if (plan.tablets.size() <= 1) return true;
+  // The tablets of one partition are adjacent, and in key order.
+  if (plan.tablets.GetBounds(0).partition ==
+      plan.tablets.GetBounds(plan.tablets.size() - 1).partition) {
+    return true;
+  }
   const TableDescription& table = *plan.table;
   const std::vector<uint32_t> indexes = table.partition_schema.GetRangeColumnIndexes(*table.schema);
   return table.bucket_layout.HasBucketCount({}, 1) &&
@@ -88,7 +93,7 @@ class TableScan : public PlannedScan,
       if (const absl::Status status = AddKeyColumns(plan_); !status.ok()) return Fail(status);
     }
     if (plan_.tablets.ExceedsWindow() && plan_.fences.empty() &&
-        !query_.options.IsOrderedWithinTablets()) {
+        plan_.primary_keys == schema::KeyRange() && !query_.options.IsOrderedWithinTablets()) {
       bulk_guard_.emplace();
     }
     buffer_ = CreateBuffer();
@@ -291,6 +296,7 @@ class TableScan : public PlannedScan,
   void OnPageFailed(const PageRequest& request, schema::SchemaVersion schema_version,
                     const CallFailure& failure) override {
     const auto self = shared_from_this();
+    if (failure.code == TabletError::TABLET_SPLIT) return RequestPage(request);
     if (failure.code == TabletError::SCHEMA_OUTDATED) {
       cursors_.at(request.tablet_index).AbandonCall();
       return RefreshSchema(request, schema_version);

@@ -13,6 +13,7 @@ constexpr Duration kTimeout = 100ms;
 
 void TermQuery::AskFollowers(const Tablet& tablet, const Server& leader) {
   proto::GetRequest message;
+  message.mutable_header()->set_supports_splits(true);
   message.set_confirmation(proto::GetRequest::TERM_ONLY);
   message.add_reads()->set_tablet_id(tablet.id.value());
   for (Server* voter : tablet.voters) {

@@ -21,6 +21,9 @@ constexpr size_t kRangeGroupDivisor = 4;
 constexpr uint64_t kReadAheadFactor = 4;
 // The wait for the leader master, before other servers are asked for a description.
 constexpr Duration kStaleRequestDelay = 200ms;
+// A client follows this many successive splits before it also asks a master, which lists all
+// descendants at once.
+constexpr uint8_t kMaxUnlistedDepth = 3;
 constexpr int kRefreshesPerRollingInterval = 4;
 constexpr Duration kMaxRollingRefreshInterval = 1min;
 
@@ -273,7 +276,8 @@ OverlappingTablets CachedTable::ListOverlappingTablets(
   const auto [first_bucket, end_bucket] = GetBucketInterval(bounds.partition);
   for (uint32_t bucket = first_bucket; bucket < std::min(end_bucket, bucket_count); ++bucket) {
     if (!pruner.MayMatchBucket(bucket, bucket_count)) continue;
-    if (!tablets.range || !tablets.range->AppendPartitionTablets(bucket, tablets.handles)) {
+    if (!tablets.range ||
+        !tablets.range->AppendPartitionTablets(bucket, bounds.primary_keys, tablets.handles)) {
       tablets.missing_partition_key = schema::MakePartition(bucket, range).lower;
       break;
     }
@@ -303,7 +307,24 @@ void CachedTable::MarkDropped(Tablet& tablet) {
   ++generation_;
 }
 
-void CachedTable::ConfirmRange(const Tablet& tablet) {
+bool CachedTable::ApplySplit(Tablet& parent, const proto::TabletError& error) {
+  if (parent.IsRetired()) return true;
+  const proto::TabletSplit& split = error.split();
+  const schema::KeyRange& keys = parent.bounds.primary_keys;
+  if (split.split_key() == keys.lower || !keys.Contains(split.split_key()) ||
+      std::min(split.left_tablet_id(), split.right_tablet_id()) <= parent.id.value()) {
+    return false;
+  }
+  context_.runtime().metrics.CountEvent("splits_followed_total");
+  // The removal of a range would have marked `parent` dropped.
+  (*FindRange(GetRangeKey(parent.bounds.partition.lower)))->ApplySplit(parent, error, servers_);
+  ++generation_;
+  if (parent.unlisted_depth >= kMaxUnlistedDepth) RefreshLocation(parent);
+  return true;
+}
+
+void CachedTable::ConfirmRange(Tablet& tablet) {
+  tablet.confirmation_time = context_.scheduler().GetTime();
   if (const RangeLocationsRef* range = FindRange(GetRangeKey(tablet.bounds.partition.lower))) {
     (*range)->confirmation_time = context_.scheduler().GetTime();
   }
@@ -311,9 +332,11 @@ void CachedTable::ConfirmRange(const Tablet& tablet) {
 
 bool CachedTable::IsRangeConfirmed(const Tablet& tablet) const {
   const RangeLocationsRef* range = FindRange(GetRangeKey(tablet.bounds.partition.lower));
+  const MonotonicTime now = context_.scheduler().GetTime();
+  const CoreOptions& options = context_.options();
   return range != nullptr &&
-         context_.scheduler().GetTime() <
-             (*range)->confirmation_time + context_.options().range_confirmation_lifetime;
+         now < (*range)->confirmation_time + options.range_confirmation_lifetime &&
+         now < tablet.confirmation_time + options.tablet_confirmation_lifetime;
 }
 
 void CachedTable::LookUpTablets(std::string partition_key, ResultCallback<LookupCoverage> on_done) {
@@ -400,6 +423,7 @@ void CachedTable::StartLookup() {
   const std::string start_key = fits_one_page_ ? "" : lookup_waiters_.front().partition_key;
   proto::GetLocationsRequest request;
   request.set_table_id(description_->id.value());
+  request.set_supports_splits(true);
   request.set_partition_start(start_key);
   request.mutable_range_keys()->set_lower(range_keys.lower);
   request.mutable_range_keys()->set_upper(range_keys.upper);
@@ -530,11 +554,13 @@ absl::StatusOr<LookupCoverage> CachedTable::MergeLocations(
   // This version is at least as new as the one that listed the cached tablets.
   RemoveUnlistedRanges(coverage, response);
   const std::vector<RangeLocationsRef> ranges = AddListedRanges(response);
-  for (const rpc::IndexedLocation& location : locations) {
-    if (ranges[location.range_index]->ApplyLocation(response, location, server_numbers, servers_)) {
-      ++generation_;
-      ++fetched_tablet_count_;
-    }
+  auto first = locations.begin();  // Of the partition.
+  for (auto last = first; last != locations.end(); ++last) {
+    if (last->lineage != nullptr && !last->lineage->key_end().empty()) continue;
+    const size_t new_tablet_count = ranges[last->range_index]->ApplyPartition(
+        response, {std::exchange(first, last + 1), last + 1}, server_numbers, servers_);
+    generation_ += new_tablet_count;
+    fetched_tablet_count_ += new_tablet_count;
   }
   return coverage;
 }
@@ -594,7 +620,8 @@ std::vector<RangeLocationsRef> CachedTable::AddListedRanges(
     schema::KeyRange range{listed.lower(), listed.upper()};
     RemoveRanges(range, [](const RangeLocations&) { return true; });
     ranges.push_back(std::make_shared<RangeLocations>(std::move(range), listed.bucket_count(),
-                                                      server_numbering_));
+                                                      server_numbering_,
+                                                      context_.scheduler().GetTime()));
     new_entries.push_back(
         {ComputePrefix(listed.lower()),
          listed.upper().empty() ? absl::Uint128Max() : ComputePrefix(listed.upper()),

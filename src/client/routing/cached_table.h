@@ -104,9 +104,14 @@ class CachedTable {
 
   void MarkDropped(Tablet& tablet);
 
-  // `tablet` has answered as a leader, so the drop of its range has not finished.
-  void ConfirmRange(const Tablet& tablet);
-  // Whether any tablet of the range of `tablet` has done so recently.
+  // Retires `parent`, which has answered TABLET_SPLIT. Returns false if `error` is malformed.
+  bool ApplySplit(Tablet& parent, const proto::TabletError& error);
+
+  // `tablet` has answered as a leader, so it has not split, and the drop of its range has not
+  // finished.
+  void ConfirmRange(Tablet& tablet);
+  // Whether any tablet of the range of `tablet` has done so recently, and `tablet` cannot have
+  // split so long ago that its replicas are about to be deleted.
   bool IsRangeConfirmed(const Tablet& tablet) const;
 
   // Caches a page that starts at `start_key`, of the ranges that overlap `range_keys`.

@@ -1,6 +1,7 @@
 #include "client/routing/master_client.h"
 
 #include <algorithm>
+#include <array>
 
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
@@ -39,16 +40,18 @@ MasterClient::MasterClient(CoreContext& context)
 }
 
 void MasterClient::StartAttempt(const CallRef& call) {
+  if (call->is_finished) return;
   const MonotonicTime now = context_.scheduler().GetTime();
   if (now >= call->deadline && call->is_held_by_leader) {
-    return call->Fail(absl::UnavailableError(
-        absl::StrCat("the leader master ", masters_[call->master_index].address,
-                     " has not finished the operation in time, and it may "
-                     "still take effect; `nyala cluster check` shows what it waits for")));
+    return FailCall(*call,
+                    absl::UnavailableError(absl::StrCat(
+                        "the leader master ", masters_[call->master_index].address,
+                        " has not finished the operation in time, and it may "
+                        "still take effect; `nyala cluster check` shows what it waits for")));
   }
   if (now >= call->deadline || masters_.empty()) {
-    return call->Fail(
-        absl::UnavailableError(absl::StrCat("no leader among the masters ", JoinAddresses(masters_),
+    return FailCall(*call, absl::UnavailableError(
+                               absl::StrCat("no leader among the masters ", JoinAddresses(masters_),
                                             " answered in time: ", call->last_error)));
   }
   if (call->fallback && call->retry.failure_count >= masters_.size()) {
@@ -56,7 +59,9 @@ void MasterClient::StartAttempt(const CallRef& call) {
   }
   size_t& index = GetNextIndex(*call);
   for (size_t count = 0; count < masters_.size(); ++count) {
-    if (call->retry.failure_count == 0 && masters_[index].is_avoided) {
+    const Server& master = masters_[index];
+    if (call->retry.failure_count == 0 &&
+        (master.is_avoided || (call->accepts_follower && master.relay != nullptr))) {
       index = (index + 1) % masters_.size();
     }
   }
@@ -72,9 +77,10 @@ void MasterClient::SendAttempt(const Attempt& attempt) {
   MasterCall& call = *attempt.call;
   const Duration attempt_timeout =
       context_.options().attempt_timeout * (1 + call.retry.failure_count / masters_.size());
-  const rpc::CallOptions options = prober_.PrepareRequest(
-      masters_[attempt.master_index],
+  rpc::CallOptions options = prober_.PrepareRequest(
+      masters_[attempt.master_index], attempt.relay,
       std::min(call.deadline - context_.scheduler().GetTime(), attempt_timeout));
+  options.lane = attempt.lane;
   request_count_.Add();
   if (context_.cluster_id()) {
     call.Send(*this, options, attempt);
@@ -86,6 +92,8 @@ void MasterClient::SendAttempt(const Attempt& attempt) {
 void MasterClient::EndAttempt(MasterCall& call) {
   ++call.attempt_number;
   call.hedged_indexes.clear();
+  call.used_relays.clear();
+  call.extra_lane_count = 0;
   context_.scheduler().CancelTimer(call.check_timer);
 }
 
@@ -107,6 +115,7 @@ void MasterClient::CheckOverdueAttempt(const Attempt& attempt, MonotonicTime sta
   if (prober_.IsSilent(master)) {
     master.is_avoided = true;
     HedgeAttempt(attempt);
+    HedgeOnOtherRoutes(attempt);
   }
   ScheduleCheck(attempt, start_time);
 }
@@ -119,6 +128,26 @@ void MasterClient::HedgeAttempt(const Attempt& attempt) {
     if (!attempt.call->hedged_indexes.insert(index).second) continue;
     SendAttempt({attempt.call, attempt.number, index, masters_[index].relay, /*is_hedge=*/true});
     if (attempt.call->accepts_follower) return;
+  }
+}
+
+// Only the leader can answer, and each of its connections loses packets independently. See
+// journal/bugs/lossy-leader-master-delays-new-clients.md.
+void MasterClient::HedgeOnOtherRoutes(const Attempt& attempt) {
+  MasterCall& call = *attempt.call;
+  const Server& leader = masters_[attempt.master_index];
+  if (call.accepts_follower || call.is_held_by_leader || !leader.id) return;
+  // From the second check on. Each lane has a connection of its own.
+  constexpr std::array kExtraLanes = {rpc::Lane::kBulk, rpc::Lane::kBackground};
+  if (!call.used_relays.empty() && call.extra_lane_count < kExtraLanes.size()) {
+    SendAttempt({attempt.call, attempt.number, attempt.master_index, /*relay=*/nullptr,
+                 /*is_hedge=*/true, kExtraLanes.at(call.extra_lane_count++)});
+  }
+  for (const Server& relay : masters_) {
+    if (&relay != &leader && &relay != attempt.relay && !relay.is_suspect &&
+        call.used_relays.insert(&relay).second) {
+      SendAttempt({attempt.call, attempt.number, attempt.master_index, &relay, /*is_hedge=*/true});
+    }
   }
 }
 
@@ -156,6 +185,11 @@ void MasterClient::DiscoverCluster(const Attempt& attempt, const rpc::CallOption
           FailCall(*attempt.call, std::move(support));
         } else if (status.is_master() && status.cluster_id() != 0) {
           if (!context_.cluster_id()) context_.set_cluster_id(ClusterId(status.cluster_id()));
+          // A server also reports the initial level while a new cluster has none.
+          if (const FeatureLevel level = status.info().synced_feature_level();
+              level > kInitialFeatureLevel) {
+            context_.ObserveFeatureLevel(level);
+          }
           EndAttempt(*attempt.call);
           StartAttempt(attempt.call);
         } else if (attempt.is_hedge) {
@@ -211,8 +245,9 @@ bool MasterClient::AcceptReply(const Attempt& attempt, const absl::Status& statu
   return false;
 }
 
-void MasterClient::HandleSuccess(const Attempt& attempt) {
-  if (attempt.is_hedge) GetNextIndex(*attempt.call) = attempt.master_index;
+void MasterClient::HandleSuccess(const Attempt& attempt, bool is_current) {
+  if (is_current && attempt.is_hedge) GetNextIndex(*attempt.call) = attempt.master_index;
+  attempt.call->is_finished = true;
   EndAttempt(*attempt.call);
 }
 
@@ -249,6 +284,7 @@ std::optional<size_t> MasterClient::FindHintedLeader(const proto::LocationHint& 
 }
 
 void MasterClient::FailCall(MasterCall& call, absl::Status status) {
+  call.is_finished = true;
   EndAttempt(call);
   call.Fail(std::move(status));
 }

@@ -48,6 +48,7 @@ class MasterClient {
     size_t master_index = 0;
     const Server* relay = nullptr;
     bool is_hedge = false;
+    rpc::Lane lane = rpc::Lane::kInteractive;
   };
 
   struct MasterCall {
@@ -61,10 +62,13 @@ class MasterClient {
     MonotonicTime deadline;
     bool accepts_follower = false;
     bool is_held_by_leader = false;  // A partial response has arrived, and no failure since.
-    uint32_t attempt_number = 0;     // Rises when an attempt ends. Other attempts are then ignored.
-    size_t master_index = 0;         // Of the attempt that is no hedge.
+    bool is_finished = false;
+    uint32_t attempt_number = 0;  // Rises when an attempt ends. Only its result then counts.
+    size_t master_index = 0;      // Of the attempt that is no hedge.
     TaskScheduler::TimerKey check_timer;
     std::set<size_t> hedged_indexes;         // Of the masters with a hedge in flight.
+    std::set<const Server*> used_relays;     // By the current attempt and its hedges.
+    size_t extra_lane_count = 0;             // Likewise.
     std::set<size_t> uninitialized_indexes;  // Of masters without a cluster, since the last error.
     std::set<size_t> denying_indexes;  // Of masters whose cluster or certificate does not match.
     bool has_quarantined_catalog = false;  // One of the masters without a cluster.
@@ -79,13 +83,15 @@ class MasterClient {
           options, method, *request, {},
           [this, &client,
            attempt = std::move(attempt)](absl::StatusOr<rpc::Reply<Response>> reply) {
-            if (!client.AcceptReply(attempt, reply.status())) return;
+            const bool is_current = client.AcceptReply(attempt, reply.status());
+            if (!reply.ok() || is_finished) return;
             if (reply->message.has_error()) {
-              client.HandleRedirect(attempt, reply->message.error());
+              if (is_current) client.HandleRedirect(attempt, reply->message.error());
             } else if (reply->is_last) {
-              client.HandleSuccess(attempt);
+              client.HandleSuccess(attempt, is_current);
+              client.ObserveFeatureLevel(reply->message);
               on_done(std::move(reply->message));
-            } else {
+            } else if (is_current) {
               is_held_by_leader = true;
             }
           });
@@ -107,6 +113,16 @@ class MasterClient {
     return *call;
   }
 
+  template <typename Response>
+  void ObserveFeatureLevel(const Response& response) {
+    if constexpr (requires { response.has_feature_level(); }) {
+      if (!response.has_feature_level()) context_.ObserveFeatureLevel(kInitialFeatureLevel);
+    }
+    if constexpr (requires { response.feature_level(); }) {
+      context_.ObserveFeatureLevel(response.feature_level());
+    }
+  }
+
   size_t& GetNextIndex(const MasterCall& call) {
     return call.accepts_follower ? any_master_index_ : leader_index_;
   }
@@ -117,12 +133,13 @@ class MasterClient {
   void ScheduleCheck(const Attempt& attempt, MonotonicTime start_time);
   void CheckOverdueAttempt(const Attempt& attempt, MonotonicTime start_time);
   void HedgeAttempt(const Attempt& attempt);
+  void HedgeOnOtherRoutes(const Attempt& attempt);
   void ProbeMaster(size_t master_index);
   void DiscoverCluster(const Attempt& attempt, const rpc::CallOptions& options);
   void HandleUninitializedMaster(const Attempt& attempt);
   // Returns whether `status` is OK and `attempt` has not ended. Handles any other reply.
   bool AcceptReply(const Attempt& attempt, const absl::Status& status);
-  void HandleSuccess(const Attempt& attempt);
+  void HandleSuccess(const Attempt& attempt, bool is_current);
   void HandleRedirect(const Attempt& attempt, const proto::TabletError& error);
   std::optional<size_t> FindHintedLeader(const proto::LocationHint& hint);
   void FailCall(MasterCall& call, absl::Status status);

@@ -67,11 +67,12 @@ bool RouteProber::IsSilenceCommon(MonotonicTime start_time) const {
   return rounds_.size() > kMaxSilentServerCount && last_response_time_ < start_time;
 }
 
-rpc::CallOptions RouteProber::PrepareRequest(Server& server, Duration timeout) {
+rpc::CallOptions RouteProber::PrepareRequest(Server& server, const Server* relay,
+                                             Duration timeout) {
   const MonotonicTime now = context_.scheduler().GetTime();
   server.last_request_time = now;
   if (!relay_states_.empty() && now >= next_relay_probe_time_) ProbeRelayedServers(now);
-  return MakeCallOptions(server, server.relay, timeout);
+  return MakeCallOptions(server, relay, timeout);
 }
 
 void RouteProber::ProbeRelayedServers(MonotonicTime now) {

@@ -50,7 +50,11 @@ class RouteProber {
 
   // For a request that is sent now, on the server's current route. Requests also drive the probes
   // of relayed servers, so an idle client sends nothing.
-  rpc::CallOptions PrepareRequest(Server& server, Duration timeout);
+  rpc::CallOptions PrepareRequest(Server& server, Duration timeout) {
+    return PrepareRequest(server, server.relay, timeout);
+  }
+  // The same for the route through `relay`, which is null for the direct route.
+  rpc::CallOptions PrepareRequest(Server& server, const Server* relay, Duration timeout);
 
   void RecordResponse(Server& server);
   MonotonicTime last_response_time() const { return last_response_time_; }

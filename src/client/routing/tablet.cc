@@ -18,7 +18,8 @@ void Tablet::ApplyHint(const proto::LocationHint& hint, ServerDirectory& servers
     Server& server = servers.AddServer(voter, /*is_from_master=*/false);
     if (!server.address.empty()) hinted_voters.push_back(&server);
   }
-  if (!hinted_voters.empty() && hint.configuration_index() > configuration_index) {
+  if (!hinted_voters.empty() &&
+      (voters.empty() || hint.configuration_index() > configuration_index)) {
     configuration_index = hint.configuration_index();
     voters = std::move(hinted_voters);
   }
@@ -28,19 +29,24 @@ void Tablet::ApplyHint(const proto::LocationHint& hint, ServerDirectory& servers
 }
 
 void Tablet::ApplyLocation(const proto::TabletLocation& location, const ServerDirectory& servers) {
+  unlisted_depth = 0;
   // A hint may come from a configuration that was never committed. The master's members are
   // therefore added even when its index is lower.
   if (location.configuration_index() >= configuration_index) {
     configuration_index = location.configuration_index();
     voters.clear();
   }
+  AddVoters(location, servers);
+  UpdateLeader(*this, location.term(), servers.FindServer(ServerId(location.leader_id())));
+}
+
+void Tablet::AddVoters(const proto::TabletLocation& location, const ServerDirectory& servers) {
   for (const uint64_t voter_id : location.voter_ids()) {
     Server* server = servers.FindServer(ServerId(voter_id));
     if (server != nullptr && std::ranges::find(voters, server) == voters.end()) {
       voters.push_back(server);
     }
   }
-  UpdateLeader(*this, location.term(), servers.FindServer(ServerId(location.leader_id())));
 }
 
 }  // namespace nyala::client

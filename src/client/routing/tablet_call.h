@@ -4,7 +4,9 @@
 #include <algorithm>
 #include <array>
 #include <memory>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "client/routing/cached_table.h"
 #include "client/routing/tablet.h"
@@ -58,10 +60,15 @@ struct TabletCall {
   bool handles_future_timestamp = false;  // TIMESTAMP_IN_FUTURE goes to OnFailure().
   // Gets the first attempt, unless it is avoided. After any error from it, the leader decides.
   Server* follower = nullptr;
+  // Set for a write. If it may have executed, only its own tablet can tell, so it is sent there
+  // even after a split. After this time, it no longer waits for unreachable replicas of a split
+  // tablet.
+  std::optional<MonotonicTime> outcome_deadline;
 
   // The dispatcher maintains the rest.
-  std::array<Attempt, 3> attempts;  // Each is at another server. The first answer counts.
-  bool may_have_executed = false;   // An attempt that is no longer in flight may take effect.
+  std::array<Attempt, 3> attempts;       // Each is at another server. The first answer counts.
+  bool may_have_executed = false;        // An attempt that is no longer in flight may take effect.
+  uint32_t unrefused_attempt_count = 0;  // Of all attempts, those not known to have had no effect.
   uint8_t timeout_count = 0;
   uint8_t denial_count = 0;
   Server* last_server = nullptr;  // Of the last attempt that failed.
@@ -71,6 +78,7 @@ struct TabletCall {
   // The last attempt found the leader's stored rows damaged, long after the first that did.
   bool is_data_lost = false;
   std::optional<MonotonicTime> first_damage_time;
+  std::vector<const Server*> servers_without_replica;  // Of the tablet, since its split.
   RetryState retry;
   std::string last_error;
 };

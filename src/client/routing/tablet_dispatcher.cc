@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "absl/strings/str_cat.h"
+#include "rpc/envelope.h"
 
 namespace nyala::client {
 namespace {
@@ -24,6 +25,12 @@ void FailCall(TabletCall& call, TabletError::Code code, absl::StatusCode status_
       {code, absl::Status(status_code, absl::StrCat(DescribeTablet(call), ": ", cause))});
 }
 
+// A client keeps its role for its lifetime, so no server has executed any attempt of such a call.
+bool IsRoleRefusal(const absl::Status& status) {
+  return absl::IsUnauthenticated(status) &&
+         std::string(status.message()).find(rpc::kMissingRoleMessageInfix) != std::string::npos;
+}
+
 // A server of another cluster may have taken over one address, or one certificate has expired.
 bool IsRefusalFinal(TabletCall& call, const absl::Status& status) {
   if (IsConnectionFailure(status) &&
@@ -31,6 +38,15 @@ bool IsRefusalFinal(TabletCall& call, const absl::Status& status) {
     return false;
   }
   return ++call.denial_count > 1;
+}
+
+// Whether a replica of the call's split tablet may still report the outcome of an earlier attempt.
+bool AwaitsOutcome(const TabletCall& call, MonotonicTime now) {
+  if (!call.outcome_deadline || !call.may_have_executed) return false;
+  return std::ranges::any_of(call.tablet->voters, [&](const Server* voter) {
+    return std::ranges::count(call.servers_without_replica, voter) == 0 &&
+           (!voter->is_suspect || now < call.outcome_deadline);
+  });
 }
 
 }  // namespace
@@ -68,12 +84,14 @@ void TabletDispatcher::Dispatch(TabletCallRef call) {
 
 void TabletDispatcher::Flush() {
   std::vector<RequestRef> requests;
-  std::vector<TabletCallRef> dropped_calls;
-  absl::flat_hash_map<std::tuple<Server*, Server*, uint64_t>, Request*> open_requests;
+  std::vector<TabletCallRef> retired_calls;
+  absl::flat_hash_map<std::tuple<Server*, Server*, uint64_t, const CachedTable*>, Request*>
+      open_requests;
   for (TabletCallRef& call : std::exchange(ready_calls_, {})) {
     if (call->IsAbandoned()) continue;
-    if (call->tablet->is_dropped) {
-      dropped_calls.push_back(std::move(call));
+    if (call->tablet->is_dropped ||
+        (call->tablet->is_split && !AwaitsOutcome(*call, context_.scheduler().GetTime()))) {
+      retired_calls.push_back(std::move(call));
       continue;
     }
     const Destination destination = SelectReplica(*call);
@@ -87,7 +105,10 @@ void TabletDispatcher::Flush() {
       load.blocked_calls.push_back(std::move(call));
       continue;
     }
-    Request*& request = open_requests[{destination.server, destination.suspect, call->group_id}];
+    // A server refuses a whole request if the caller lacks a grant for one of its tables.
+    const CachedTable* table = call->denial_count > 0 ? &call->table : nullptr;
+    Request*& request =
+        open_requests[{destination.server, destination.suspect, call->group_id, table}];
     if (request == nullptr || request->calls.size() >= limits_.request_call_count ||
         request->byte_count + call->byte_count > limits_.request_bytes) {
       request = requests.emplace_back(std::make_shared<Request>(Request{destination})).get();
@@ -95,10 +116,11 @@ void TabletDispatcher::Flush() {
     AddAttempt(*request, std::move(call));
   }
   for (const RequestRef& request : requests) StartRequest(request);
-  for (const TabletCallRef& call : dropped_calls) {
+  for (const TabletCallRef& call : retired_calls) {
     if (call->IsAbandoned()) continue;
-    FailCall(*call, TabletError::TABLET_DROPPED, absl::StatusCode::kFailedPrecondition,
-             "it was dropped");
+    const bool is_dropped = call->tablet->is_dropped;
+    FailCall(*call, is_dropped ? TabletError::TABLET_DROPPED : TabletError::TABLET_SPLIT,
+             absl::StatusCode::kFailedPrecondition, is_dropped ? "it was dropped" : "it was split");
   }
 }
 
@@ -115,6 +137,7 @@ void TabletDispatcher::StartRequest(const RequestRef& request) {
 }
 
 void TabletDispatcher::FillHeader(const Request& request, proto::RequestHeader& header) const {
+  header.set_supports_splits(true);
   header.set_observed_timestamp(
       std::max(header.observed_timestamp(), context_.observed_timestamp()));
   if (const Server* suspect = request.destination.suspect) {
@@ -148,6 +171,7 @@ void TabletDispatcher::AddAttempt(Request& request, TabletCallRef call) {
   server_loads_[request.destination.server].in_flight_bytes += call->byte_count;
   request.byte_count += call->byte_count;
   ++request.pending_call_count;
+  ++call->unrefused_attempt_count;
   request.calls.push_back(std::move(call));
 }
 
@@ -195,6 +219,10 @@ bool TabletDispatcher::DropRedirectedAttempt(Request& request, size_t call_index
   if (tablet.leader == server) tablet.leader = nullptr;
   tablet.ApplyHint(error.hint(), servers_);
   call.last_redirecting_server = server;
+  if (tablet.is_split && error.code() == TabletError::REPLICA_NOT_FOUND &&
+      std::ranges::count(call.servers_without_replica, server) == 0) {
+    call.servers_without_replica.push_back(server);
+  }
   const bool is_named_as_suspect = std::ranges::any_of(call.attempts, [&](const auto& attempt) {
     return attempt.request != nullptr && attempt.request->destination.suspect == server;
   });
@@ -271,6 +299,10 @@ void TabletDispatcher::HandleTabletError(Server& server, TabletCallRef call,
       call->may_have_executed = false;
       call->table.MarkDropped(tablet);
       return fail(StatusCode::kFailedPrecondition);
+    case TabletError::TABLET_SPLIT:
+      if (!call->table.ApplySplit(tablet, error)) return RetryAfterDelay(std::move(call));
+      call->may_have_executed = false;  // This answer follows the duplicate check too.
+      return fail(StatusCode::kFailedPrecondition);
     case TabletError::SCHEMA_OUTDATED:
       call->may_have_executed = false;
       return fail(StatusCode::kFailedPrecondition);
@@ -316,8 +348,9 @@ void TabletDispatcher::HandleRequestFailure(Request& request, const absl::Status
   // A server that answers pings is not suspect, but a call that timed out still tries another one.
   if (IsConnectionFailure(status)) servers_.prober().RecordConnectionFailure(server, request.relay);
   for (size_t index = 0; index < request.calls.size(); ++index) {
-    if (!request.calls[index] || (!is_timeout && DropOneOfSeveralAttempts(request, index)))
-      continue;
+    if (!request.calls[index]) continue;
+    if (was_not_executed) --request.calls[index]->unrefused_attempt_count;
+    if (!is_timeout && DropOneOfSeveralAttempts(request, index)) continue;
     TabletCallRef call = TakeCall(request, index);
     if (!call) continue;
     call->may_have_executed |= !was_not_executed;
@@ -327,6 +360,9 @@ void TabletDispatcher::HandleRequestFailure(Request& request, const absl::Status
     call->is_data_lost = false;
     if (is_timeout && call->timeout_count < kMaxTimeoutDoublings) ++call->timeout_count;
     if (is_refusal && IsRefusalFinal(*call, status)) {
+      if (IsRoleRefusal(status) || call->unrefused_attempt_count == 0) {
+        call->may_have_executed = false;
+      }
       FailCall(*call, TabletError::UNSPECIFIED, status.code(), call->last_error);
     } else if (is_overload) {
       RetryAfterDelay(std::move(call));

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "nyala/types.h"
@@ -40,13 +42,22 @@ class RowSource {
 // Immutable once built.
 class EncodedRows {
  public:
-  // If the columns of `source` do not fit `table`, status() says why and every row is invalid.
+  using Problem = std::pair<size_t, std::string>;  // A row's index, and why it is invalid.
+
+  // If the columns of `source` or `expected` do not fit `table`, status() says why and every row is
+  // invalid. `expected` is as in RowOperation, or null.
   static std::shared_ptr<const EncodedRows> Encode(TableDescriptionRef table, Operation operation,
-                                                   const RowSource& source);
+                                                   const RowSource& source,
+                                                   const RowSource* expected = nullptr);
+
+  // Makes one row, an atomic group, from all rows of `parts`. It is invalid if one of them is.
+  static std::shared_ptr<const EncodedRows> EncodeGroup(TableDescriptionRef table,
+                                                        std::span<const EncodedRows* const> parts);
 
   const TableDescription& table() const { return *table_; }
   const absl::Status& status() const { return status_; }
   bool HasInvalidRows() const { return !status_.ok() || !problems_.empty(); }
+  size_t row_count() const { return offsets_.empty() ? 0 : offsets_.size() - 1; }  // If ok.
   size_t byte_count() const { return bytes_.size(); }
   size_t GetMemoryBytes() const {
     return bytes_.capacity() + hashed_keys_.capacity() + offsets_.capacity() * sizeof(Offsets);
@@ -68,6 +79,8 @@ class EncodedRows {
 
   // For an invalid row.
   std::string GetRowProblem(size_t row_index) const;
+  // Sorted. Those of a group have the indexes of the rows within it.
+  const std::vector<Problem>& problems() const { return problems_; }
 
  private:
   friend class RowEncoder;
@@ -77,12 +90,15 @@ class EncodedRows {
     size_t hashed_key = 0;
   };
 
+  // Each "row" of the result is a condition.
+  static EncodedRows EncodeConditions(TableDescriptionRef table, const RowSource& expected);
+
   TableDescriptionRef table_;
   absl::Status status_;
   std::string bytes_;
   std::string hashed_keys_;
-  std::vector<Offsets> offsets_;                          // Of each row, and of the end.
-  std::vector<std::pair<size_t, std::string>> problems_;  // By row index.
+  std::vector<Offsets> offsets_;  // Of each row, and of the end.
+  std::vector<Problem> problems_;
 };
 
 // Receives the rows of a RowSource.
@@ -95,17 +111,27 @@ class RowEncoder {
     schema::Cell* cell = nullptr;
   };
 
-  RowEncoder(Operation operation, EncodedRows& output);
+  // `conditions` has one element, or one per row, or is null.
+  RowEncoder(Operation operation, const EncodedRows* conditions, EncodedRows& output);
+  explicit RowEncoder(EncodedRows& conditions);  // Encodes expected values.
 
   absl::Status BindColumns(const RowSource& source);
   std::span<const Binding> bindings() const { return bindings_; }
 
   // Encodes the row in the bindings' cells.
   void AddRow();
+  // For a replicated upsert: encodes the row as a tablet logs its delete. With a value in the
+  // version column, that is a deleted value.
+  void AddLoggedDelete();
   void AddInvalidRow(const absl::Status& problem);
 
  private:
-  const Operation operation_;
+  // Returns the condition of the row in the bindings' cells.
+  absl::StatusOr<std::string_view> GetCondition() const;
+  void FinishRow(std::string_view key);
+
+  const std::optional<Operation> operation_;  // Unset for expected values.
+  const EncodedRows* const conditions_ = nullptr;
   const schema::Schema& schema_;
   EncodedRows& output_;
   std::vector<schema::Cell> cells_;

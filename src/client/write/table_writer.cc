@@ -24,6 +24,10 @@ void TableWriter::Write(const WriteOperationRef& operation, Duration timeout,
                         WriteCallback on_done) {
   services_.tracker.AddWaiter(operation, timeout, std::move(on_done),
                               [this, operation] { return HandleTimeout(operation); });
+  for (const TabletId tablet_id : operation->tablet_ids) {
+    if (const auto entry = queues_.find(tablet_id); entry != queues_.end())
+      entry->second->RecordRetry();
+  }
   if (operation->order != 0) return;
   operation->order = services_.tracker.AssignOrder();
   operation->timeout = timeout;
@@ -32,20 +36,28 @@ void TableWriter::Write(const WriteOperationRef& operation, Duration timeout,
   BindOperations();
 }
 
-// Columns and values that do not fit the cached schema may fit the current one.
+// Columns and values that do not fit the cached schema may fit the current one. The check of the
+// schema also updates the feature level.
 void TableWriter::BindOperations() {
   for (; !unbound_operations_.empty(); unbound_operations_.pop_front()) {
     const WriteOperationRef& operation = unbound_operations_.front();
     if (operation->is_finished()) continue;
     operation->UpdateEncoding(table_.description());
     const EncodedRows& rows = *operation->encoded_rows();
-    if (rows.HasInvalidRows() && !operation->is_schema_checked) return CheckSchema();
-    if (rows.status().ok()) {
+    absl::Status status = rows.status();
+    if (operation->HasConditionsOrGroup()) {
+      status.Update(CheckClusterLevel(services_.context.feature_level(), kRelease05FeatureLevel,
+                                      "conditional and atomic writes"));
+    }
+    if ((rows.HasInvalidRows() || !status.ok()) && !operation->is_schema_checked) {
+      return CheckSchema();
+    }
+    if (status.ok()) {
       operation->BindRows();
-      RouteOperation(operation);
+      throttle_.SubmitOperation(operation);
     } else {
       services_.tracker.FinishWithError(operation, WriteOutcome::kNotApplied,
-                                        AddTableName(rows.table(), rows.status()));
+                                        AddTableName(rows.table(), status));
     }
   }
 }
@@ -103,8 +115,9 @@ void TableWriter::RouteRow(const WriteOperationRef& operation, uint32_t row_inde
   const size_t row_size = rows.GetRow(row_index).size();
   if (row_size == 0) return operation->RecordInvalid(row_index);
   const std::string_view partition_key = ComputePartitionKey(rows, row_index);
-  const TabletRef* tablet = table_.FindTablet(partition_key, rows.GetPrimaryKey(row_index));
-  if (tablet == nullptr || IsBlocked(partition_key)) {
+  const std::string_view primary_key = rows.GetPrimaryKey(row_index);
+  const TabletRef* tablet = table_.FindTablet(partition_key, primary_key);
+  if (tablet == nullptr || IsBlocked(partition_key, primary_key)) {
     if (unrouted_runs_.empty() || unrouted_runs_.back().operation != operation) {
       unrouted_runs_.emplace_back().operation = operation;
     }
@@ -113,10 +126,14 @@ void TableWriter::RouteRow(const WriteOperationRef& operation, uint32_t row_inde
   }
   std::unique_ptr<TabletWriteQueue>& queue = queues_[(*tablet)->id];
   if (!queue)
-    queue =
-        std::make_unique<TabletWriteQueue>(services_, static_cast<Owner&>(*this), table_, *tablet);
+    queue = std::make_unique<TabletWriteQueue>(
+        services_, static_cast<TabletWriteQueue::Owner&>(*this), table_, *tablet);
   queue->AddRow(operation, row_index, row_size);
   OnQueueReady(*queue);
+}
+
+const TabletRef* TableWriter::FindTablet(const EncodedRows& rows, uint32_t row_index) {
+  return table_.FindTablet(ComputePartitionKey(rows, row_index), rows.GetPrimaryKey(row_index));
 }
 
 std::string_view TableWriter::ComputePartitionKey(const EncodedRows& rows, uint32_t row_index) {
@@ -125,8 +142,14 @@ std::string_view TableWriter::ComputePartitionKey(const EncodedRows& rows, uint3
   return partition_key_;
 }
 
-// A range is blocked in all buckets, because it may be added again with another bucket count.
-bool TableWriter::IsBlocked(std::string_view partition_key) const {
+// A dropped range is blocked in all buckets, because it may be added again with another bucket
+// count.
+bool TableWriter::IsBlocked(std::string_view partition_key, std::string_view primary_key) const {
+  for (const schema::TabletBounds& bounds : blocked_bounds_) {
+    if (bounds.partition.Contains(partition_key) && bounds.primary_keys.Contains(primary_key)) {
+      return true;
+    }
+  }
   if (blocked_ranges_.empty()) return false;
   return std::ranges::any_of(blocked_ranges_, [&](const schema::KeyRange& range) {
     return range.Contains(partition_key.substr(schema::kBucketBytes));
@@ -136,9 +159,13 @@ bool TableWriter::IsBlocked(std::string_view partition_key) const {
 void TableWriter::RouteUnroutedRuns() {
   routing_generation_ = table_.generation();
   blocked_ranges_.clear();
+  blocked_bounds_.clear();
   for (const auto& [tablet_id, queue] : queues_) {
-    if (queue->tablet().is_dropped && !queue->IsIdle()) {
+    if (queue->IsIdle()) continue;
+    if (queue->tablet().is_dropped) {
       blocked_ranges_.push_back(queue->tablet().bounds.GetRange());
+    } else if (queue->tablet().is_split) {
+      blocked_bounds_.push_back(queue->tablet().bounds);
     }
   }
   for (const RowRun& run : std::exchange(unrouted_runs_, {})) {
@@ -156,7 +183,9 @@ void TableWriter::StartLookup() {
     std::optional<std::string> lowest_key;
     for (const uint32_t row_index : run.row_indexes) {
       const std::string_view key = ComputePartitionKey(rows, row_index);
-      if ((!lowest_key || key < *lowest_key) && !IsBlocked(key)) lowest_key = key;
+      if ((!lowest_key || key < *lowest_key) && !IsBlocked(key, rows.GetPrimaryKey(row_index))) {
+        lowest_key = key;
+      }
     }
     if (!lowest_key) continue;
     is_looking_up_ = true;
@@ -207,10 +236,14 @@ void TableWriter::OnQueueReady(TabletWriteQueue& queue) {
   services_.context.scheduler().RunAfterIo([this] { AdvanceQueues(); });
 }
 
-void TableWriter::OnTabletDropped(TabletWriteQueue& /*queue*/, RowRuns runs) {
+void TableWriter::OnTabletRetired(TabletWriteQueue& /*queue*/, RowRuns runs) {
   services_.context.runtime().metrics.CountEvent("batches_routed_again_total");
   unrouted_runs_.insert(unrouted_runs_.begin(), std::make_move_iterator(runs.begin()),
                         std::make_move_iterator(runs.end()));
+}
+
+void TableWriter::OnBatchApplied(TabletWriteQueue& queue, const AppliedBatch& batch) {
+  throttle_.RecordAppliedBatch(queue.tablet().id, batch);
 }
 
 // The only place that destroys a queue. The rows of one loop iteration share their batches.
@@ -222,24 +255,27 @@ void TableWriter::AdvanceQueues() {
     }
   }
   is_advance_scheduled_ = false;
-  bool has_removed_dropped_tablet = false;
+  bool has_removed_retired_tablet = false;
   for (TabletWriteQueue* queue : std::exchange(ready_queues_, {})) {
     queue->is_scheduled = false;
     const bool was_awaiting_timestamp = queue->IsAwaitingTimestamp();
+    const bool had_batch = queue->HasBatch();
     queue->Advance();
+    if (!had_batch) throttle_.UpdateUnsentBytes(*queue);
     if (!was_awaiting_timestamp && queue->IsAwaitingTimestamp()) {
       timestamp_waiter_ids_.push_back(queue->tablet().id);
     }
     if (!queue->IsIdle()) continue;
-    has_removed_dropped_tablet |= queue->tablet().is_dropped;
+    has_removed_retired_tablet |= queue->tablet().IsRetired();
     queues_.erase(TabletId(queue->tablet().id));
   }
-  if (has_removed_dropped_tablet) {
+  if (has_removed_retired_tablet) {
     RouteUnroutedRuns();
     StartLookup();
   }
   if (queues_.empty()) timestamp_waiter_ids_.clear();
   services_.batches.Flush();
+  throttle_.ProcessDelayedWrites();
 }
 
 void TableWriter::ScheduleStallCheck() {
@@ -270,8 +306,8 @@ void TableWriter::ReportStalledOperations() {
   }
 }
 
-// An operation that has had no effect is withdrawn. Any other keeps all of its rows in their
-// places, so that later writes stay behind them.
+// An operation that has had no effect is withdrawn for good. The unsent rows of any other are
+// still sent, but only later rows with the same keys stay behind them: see WithdrawnRows.
 absl::Status TableWriter::HandleTimeout(const WriteOperationRef& operation) {
   std::vector<TabletWriteQueue*> queues;
   bool may_be_applied = operation->may_have_applied_rows();
@@ -285,6 +321,7 @@ absl::Status TableWriter::HandleTimeout(const WriteOperationRef& operation) {
     may_be_applied |= may_apply_rows;
     if (may_be_applied && !cause.empty()) break;
   }
+  if (operation->is_throttled) cause = throttle_.delay_cause();
   if (cause.empty()) cause = table_.DescribeMasterDelay();
   if (may_be_applied) {
     return absl::DeadlineExceededError(

@@ -8,17 +8,19 @@
 #include "absl/container/flat_hash_map.h"
 #include "client/routing/cached_table.h"
 #include "client/write/tablet_write_queue.h"
+#include "client/write/write_throttle.h"
 
 namespace nyala::client {
 
 // A row passes these stages, and at any time the earlier rows of its key are in the same or a later
 // stage:
 //   1. `unbound_operations_`, while the columns of an earlier operation wait for a newer schema;
-//   2. `unrouted_runs_`, while its tablet is unknown, or a dropped one still holds rows of its
-//   range;
-//   3. the queue of its tablet, and then that queue's batch.
-// The rows of a dropped tablet return to the front of stage 2.
-class TableWriter : private TabletWriteQueue::Owner {
+//   2. `throttle_`, while a tablet of its operation is congested;
+//   3. `unrouted_runs_`, while its tablet is unknown, or the queue of a retired one (a dropped
+//   or split tablet) may still hold rows of its key;
+//   4. the queue of its tablet, and then that queue's batch.
+// The rows of a retired tablet return to the front of stage 3.
+class TableWriter : private TabletWriteQueue::Owner, private WriteThrottle::Owner {
  public:
   TableWriter(const WriteServices& services, CachedTable& table)
       : services_(services), table_(table) {}
@@ -28,17 +30,19 @@ class TableWriter : private TabletWriteQueue::Owner {
 
  private:
   void OnQueueReady(TabletWriteQueue& queue) override;
-  void OnTabletDropped(TabletWriteQueue& queue, RowRuns runs) override;
+  void OnTabletRetired(TabletWriteQueue& queue, RowRuns runs) override;
+  void OnBatchApplied(TabletWriteQueue& queue, const AppliedBatch& batch) override;
+  const TabletRef* FindTablet(const EncodedRows& rows, uint32_t row_index) override;
+  void RouteOperation(const WriteOperationRef& operation) override;
 
   void BindOperations();
   void CheckSchema();
   void HandleSchemaCheck(uint64_t last_order, const absl::Status& status);
-  void RouteOperation(const WriteOperationRef& operation);
   void RouteRow(const WriteOperationRef& operation, uint32_t row_index);
   void RouteUnroutedRuns();
   // The result is valid until the next call.
   std::string_view ComputePartitionKey(const EncodedRows& rows, uint32_t row_index);
-  bool IsBlocked(std::string_view partition_key) const;
+  bool IsBlocked(std::string_view partition_key, std::string_view primary_key) const;
   void StartLookup();
   void HandleLookup(uint64_t last_order, const absl::StatusOr<LookupCoverage>& coverage);
   void AdvanceQueues();
@@ -55,11 +59,13 @@ class TableWriter : private TabletWriteQueue::Owner {
 
   std::vector<RowRun> unrouted_runs_;
   bool is_looking_up_ = false;
-  // Both are valid for `routing_generation_` of the table's cache.
-  std::vector<schema::KeyRange> blocked_ranges_;
+  // All three are valid for `routing_generation_` of the table's cache.
+  std::vector<schema::KeyRange> blocked_ranges_;      // Of dropped tablets.
+  std::vector<schema::TabletBounds> blocked_bounds_;  // Of split tablets.
   std::optional<uint64_t> routing_generation_;
 
-  absl::flat_hash_map<TabletId, std::unique_ptr<TabletWriteQueue>> queues_;  // None stays idle.
+  WriteThrottle::Queues queues_;  // None stays idle.
+  WriteThrottle throttle_{services_, *this, queues_};
   std::vector<TabletId> timestamp_waiter_ids_;  // The first recent timestamp serves all of them.
   std::vector<TabletWriteQueue*> ready_queues_;
   bool is_advance_scheduled_ = false;

@@ -1,6 +1,7 @@
 #include "client/write/tablet_write_queue.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "absl/container/flat_hash_set.h"
 #include "absl/strings/str_cat.h"
@@ -11,22 +12,11 @@ namespace {
 
 using proto::TabletError;
 
-bool IsRunFinished(const RowRun& run) { return run.operation->is_finished(); }
+// Of the bytes of a batch, withdrawn rows get this share even while other rows are waiting.
+constexpr uint64_t kWithdrawnShareDivisor = 32;
+constexpr uint64_t kBatchGrowthDivisor = 4;
 
-void RecordRowError(const RowRun& run, uint32_t row_index, const proto::RowError& error) {
-  const std::string key = run.encoded_rows->FormatPrimaryKey(row_index);
-  WriteOperation& operation = *run.operation;
-  if (error.code() == proto::RowError::KEY_EXISTS) {
-    operation.RecordRejected(row_index, RowError::Code::kKeyExists,
-                             absl::StrCat("the primary key ", key, " already exists"));
-  } else if (error.code() == proto::RowError::KEY_NOT_FOUND) {
-    operation.RecordRejected(row_index, RowError::Code::kKeyNotFound,
-                             absl::StrCat("the primary key ", key, " does not exist"));
-  } else {
-    operation.RecordRejected(row_index, RowError::Code::kInvalidValue,
-                             absl::StrCat("primary key ", key, ": ", error.message()));
-  }
-}
+bool IsRunFinished(const RowRun& run) { return run.operation->is_finished(); }
 
 }  // namespace
 
@@ -41,11 +31,14 @@ struct TabletWriteQueue::Batch : WriteBatch {
   }
   void OnDiskFull() override {
     if (IsAbandoned()) return;
+    has_met_full_disk = true;
     queue->VisitRuns(
         [this](const RowRun& run) { queue->services_.tracker.RecordFullDisk(run.operation); });
   }
 
   TabletWriteQueue* queue;
+  const MonotonicTime start_time = queue->services_.context.scheduler().GetTime();
+  bool has_met_full_disk = false;
   absl::flat_hash_set<const WriteOperation*> operations;  // Of `runs`, from the first timeout on.
 };
 
@@ -56,7 +49,7 @@ struct TabletWriteQueue::ClockCall : TimestampCall {
   bool IsAbandoned() const override { return queue == nullptr; }
   void OnFailure(const CallFailure& failure) override {
     queue->clock_call_.reset();
-    queue->HandleRefusal(std::exchange(queue->runs_, {}), failure);
+    queue->HandleRefusal(queue->TakeRuns(), failure);
   }
   void OnConfirmed(const proto::GetTimestampResponse::TabletResult& result) override {
     if (std::exchange(queue->needs_schema_confirmation_, false)) {
@@ -81,7 +74,8 @@ TabletWriteQueue::TabletWriteQueue(const WriteServices& services, Owner& owner, 
       owner_(owner),
       table_(table),
       tablet_(std::move(tablet)),
-      max_batch_bytes_(services.context.options().max_batch_bytes) {}
+      max_batch_bytes_(services.context.options().max_batch_bytes),
+      last_progress_time_(services.context.scheduler().GetTime()) {}
 
 TabletWriteQueue::~TabletWriteQueue() {
   if (batch_) batch_->queue = nullptr;
@@ -108,13 +102,16 @@ bool TabletWriteQueue::CanSkipClockCall() const {
 
 void TabletWriteQueue::Advance() {
   if (batch_) return;
-  if (std::all_of(runs_.rbegin(), runs_.rend(), IsRunFinished)) return runs_.clear();
+  if (std::all_of(runs_.rbegin(), runs_.rend(), IsRunFinished)) {
+    runs_ = withdrawn_rows_.TakeBytes(services_.context.options().max_timed_out_batch_bytes);
+    if (runs_.empty()) return;
+  }
   if (clock_call_ && CanSkipClockCall()) {
     std::exchange(clock_call_, nullptr)->queue = nullptr;  // Another tablet has answered first.
   }
   if (clock_call_ || refresh_guard_) return;
-  if (tablet_->is_dropped) {
-    owner_.OnTabletDropped(*this, std::exchange(runs_, {}));
+  if (tablet_->IsRetired()) {
+    owner_.OnTabletRetired(*this, TakeRuns());
   } else if (table_.description()->schema->version() <= outdated_version_) {
     RefreshSchema();
   } else if (std::exchange(has_new_timestamp_, false) || CanSkipClockCall()) {
@@ -135,7 +132,7 @@ void TabletWriteQueue::RefreshSchema() {
   table_.AwaitNewerDescription(refresh_guard_->Wrap([this](const absl::Status& status) {
     refresh_guard_.reset();
     if (status.ok() || IsTransient(status)) return owner_.OnQueueReady(*this);
-    HandleRefusal(std::exchange(runs_, {}), {.status = status});
+    HandleRefusal(TakeRuns(), {.status = status});
   }));
 }
 
@@ -194,10 +191,52 @@ void TabletWriteQueue::SplitRun(size_t run_index) {
   runs_.insert(runs_.begin() + run_index + 1, std::move(rest));
 }
 
+// Only a prefix is withdrawn, so no queued row is earlier than a withdrawn one.
+void TabletWriteQueue::WithdrawTimedOutRuns() {
+  auto* end = runs_.begin();
+  uint64_t byte_count = 0;
+  for (; end != runs_.end() && !end->operation->is_awaited() && !end->was_withdrawn; ++end) {
+    if (!IsRunFinished(*end)) byte_count += end->byte_count;
+  }
+  const uint64_t max_bytes = services_.context.options().max_timed_out_batch_bytes;
+  if (byte_count <= max_bytes) return;
+  services_.context.runtime().metrics.CountEvent("timed_out_backlogs_withdrawn_total");
+  std::for_each(runs_.begin(), end, [&](const RowRun& run) { withdrawn_rows_.AddRun(run); });
+  runs_.erase(runs_.begin(), end);
+  if (runs_.empty()) runs_ = withdrawn_rows_.TakeBytes(max_bytes);
+}
+
+// Returns the number of runs at the front that no withdrawn row must precede.
+size_t TabletWriteQueue::RestorePredecessors() {
+  if (std::exchange(has_retry_, false)) RequeueRuns(withdrawn_rows_.TakeAwaitedRows());
+  if (withdrawn_rows_.IsEmpty()) return runs_.size();
+  RowRuns restored_runs;
+  uint64_t byte_count = 0;
+  size_t run_count = 0;
+  for (; run_count < runs_.size() && byte_count < max_batch_bytes_; ++run_count) {
+    std::ranges::move(withdrawn_rows_.TakePredecessors(runs_[run_count]),
+                      std::back_inserter(restored_runs));
+    if (!IsRunFinished(runs_[run_count])) byte_count += runs_[run_count].byte_count;
+  }
+  std::ranges::move(
+      withdrawn_rows_.TakeBytes(std::min(byte_count, max_batch_bytes_) / kWithdrawnShareDivisor),
+      std::back_inserter(restored_runs));
+  run_count += restored_runs.size();
+  RequeueRuns(std::move(restored_runs));
+  return run_count;
+}
+
+RowRuns TabletWriteQueue::TakeRuns() {
+  RequeueRuns(withdrawn_rows_.TakeBytes(std::numeric_limits<uint64_t>::max()));
+  return std::exchange(runs_, {});
+}
+
 void TabletWriteQueue::StartBatch() {
+  WithdrawTimedOutRuns();
+  const size_t run_count = RestorePredecessors();
   auto batch = std::make_shared<Batch>(*this);
   size_t index = 0;
-  for (; index < runs_.size(); ++index) {
+  for (; index < run_count; ++index) {
     if (NeedsSchemaConfirmation(*runs_[index].operation)) break;
     if (!PrepareRun(runs_[index])) continue;
     // A new encoding may have made the run larger than a batch.
@@ -210,8 +249,9 @@ void TabletWriteQueue::StartBatch() {
   }
   runs_.erase(runs_.begin(), runs_.begin() + index);
   if (batch->runs.empty()) {
-    needs_schema_confirmation_ = !runs_.empty();
-    if (needs_schema_confirmation_) StartClockCall();
+    needs_schema_confirmation_ = index < run_count;
+    if (needs_schema_confirmation_) return StartClockCall();
+    if (!IsIdle()) owner_.OnQueueReady(*this);
     return;
   }
   batch->schema_version = table_.description()->schema->version();
@@ -229,6 +269,15 @@ std::shared_ptr<TabletWriteQueue::Batch> TabletWriteQueue::DetachBatch() {
 void TabletWriteQueue::RequeueRuns(RowRuns runs) {
   runs_.insert(runs_.begin(), std::make_move_iterator(runs.begin()),
                std::make_move_iterator(runs.end()));
+}
+
+void TabletWriteQueue::UpdateBatchLimit(uint64_t sent_bytes, uint64_t applied_bytes) {
+  if (applied_bytes < sent_bytes) {
+    max_batch_bytes_ = std::max<uint64_t>(applied_bytes, 1);
+  } else {
+    max_batch_bytes_ = std::min(max_batch_bytes_ + sent_bytes / kBatchGrowthDivisor + 1,
+                                services_.context.options().max_batch_bytes);
+  }
 }
 
 void TabletWriteQueue::HandleApplied(const proto::WriteResponse::TabletResult& result) {
@@ -256,7 +305,7 @@ void TabletWriteQueue::HandleApplied(const proto::WriteResponse::TabletResult& r
         deferred_run.row_indexes.push_back(row_index);
         deferred_run.byte_count += run.encoded_rows->GetRow(row_index).size();
       } else {
-        RecordRowError(run, row_index, **error);
+        run.operation->RecordRowError(*run.encoded_rows, row_index, **error);
       }
     }
     run_start = run_end;
@@ -265,6 +314,13 @@ void TabletWriteQueue::HandleApplied(const proto::WriteResponse::TabletResult& r
     run.operation->RecordApplied(applied_count, result.timestamp());
     services_.tracker.FinishIfResolved(run.operation);
   }
+  uint64_t applied_bytes = batch->byte_count;
+  for (const RowRun& run : deferred_runs) applied_bytes -= run.byte_count;
+  UpdateBatchLimit(batch->byte_count, applied_bytes);
+  last_progress_time_ = services_.context.scheduler().GetTime();
+  owner_.OnBatchApplied(*this, {.byte_count = applied_bytes,
+                                .latency = last_progress_time_ - batch->start_time,
+                                .was_contended = result.was_contended()});
   RequeueRuns(std::move(deferred_runs));
   owner_.OnQueueReady(*this);
 }
@@ -298,7 +354,7 @@ void TabletWriteQueue::HandleBatchFailure(const CallFailure& failure) {
 
 // `runs` were not applied, and precede those in the queue.
 void TabletWriteQueue::HandleRefusal(RowRuns runs, const CallFailure& failure) {
-  if (tablet_->is_dropped) {
+  if (tablet_->IsRetired()) {
     RequeueRuns(std::move(runs));
   } else {
     for (const RowRun& run : runs) {
@@ -327,6 +383,25 @@ bool TabletWriteQueue::MayApplyRows(const WriteOperation& operation) const {
 void TabletWriteQueue::WithdrawRows(const WriteOperation& operation) {
   if (HasRowsInBatch(operation)) RequeueRuns(std::move(DetachBatch()->runs));
   owner_.OnQueueReady(*this);
+}
+
+bool TabletWriteQueue::IsUnavailable() const {
+  return !IsHealthy(tablet_->leader) || (batch_ && batch_->has_met_full_disk);
+}
+
+const WriteOperation* TabletWriteQueue::FindFirstAwaitedOperation() const {
+  for (const RowRuns* runs : {batch_ ? &batch_->runs : &runs_, &runs_}) {
+    for (const RowRun& run : *runs) {
+      if (run.operation->is_awaited() && !run.was_withdrawn) return run.operation.get();
+    }
+  }
+  return nullptr;
+}
+
+uint64_t TabletWriteQueue::CountUnsentBytes() const {
+  uint64_t byte_count = 0;
+  for (const RowRun& run : runs_) byte_count += run.operation->is_awaited() ? run.byte_count : 0;
+  return byte_count;
 }
 
 void TabletWriteQueue::VisitRuns(absl::FunctionRef<void(const RowRun&)> visitor) const {

@@ -6,6 +6,8 @@
 #include "absl/functional/function_ref.h"
 #include "base/callback_guard.h"
 #include "client/routing/timestamp_dispatcher.h"
+#include "client/write/congestion_window.h"
+#include "client/write/withdrawn_rows.h"
 #include "client/write/write_dispatcher.h"
 #include "client/write/write_tracker.h"
 #include "proto/tserver_write.pb.h"
@@ -31,8 +33,10 @@ class TabletWriteQueue {
     // The queue may be able to start a batch, or may be idle.
     virtual void OnQueueReady(TabletWriteQueue& queue) = 0;
 
-    // The tablet was dropped. The queue is idle, and `runs` were not applied.
-    virtual void OnTabletDropped(TabletWriteQueue& queue, RowRuns runs) = 0;
+    // The tablet was dropped or split. The queue is idle, and `runs` were not applied.
+    virtual void OnTabletRetired(TabletWriteQueue& queue, RowRuns runs) = 0;
+
+    virtual void OnBatchApplied(TabletWriteQueue& queue, const AppliedBatch& batch) = 0;
   };
 
   TabletWriteQueue(const WriteServices& services, Owner& owner, CachedTable& table,
@@ -43,7 +47,19 @@ class TabletWriteQueue {
 
   const Tablet& tablet() const { return *tablet_; }
   bool IsAwaitingTimestamp() const { return clock_call_ != nullptr; }
-  bool IsIdle() const { return runs_.empty() && !batch_; }
+  bool IsIdle() const { return runs_.empty() && !batch_ && withdrawn_rows_.IsEmpty(); }
+  bool HasBatch() const { return batch_ != nullptr; }
+  // Whether the tablet lacks a healthy leader or disk space.
+  bool IsUnavailable() const;
+  // When a batch was last applied, or the queue was created.
+  MonotonicTime last_progress_time() const { return last_progress_time_; }
+  // Null if there is none. Rows that were withdrawn do not count.
+  const WriteOperation* FindFirstAwaitedOperation() const;
+  // Of the awaited rows behind the batch in progress.
+  uint64_t CountUnsentBytes() const;
+
+  // A caller awaits an operation again, whose rows may be withdrawn.
+  void RecordRetry() { has_retry_ = true; }
 
   void AddRow(const WriteOperationRef& operation, uint32_t row_index, size_t byte_count) {
     if (runs_.empty() || runs_.back().operation != operation ||
@@ -64,7 +80,7 @@ class TabletWriteQueue {
   // Makes sure that no row of the finished `operation` is sent. Requires !MayApplyRows().
   void WithdrawRows(const WriteOperation& operation);
 
-  // Includes those of the batch in progress.
+  // Includes those of the batch in progress, but no withdrawn rows.
   void VisitRuns(absl::FunctionRef<void(const RowRun&)> visitor) const;
 
   // Empty if nothing is in progress.
@@ -83,11 +99,15 @@ class TabletWriteQueue {
   bool CanSkipClockCall() const;
   void StartClockCall();
   void SplitRun(size_t run_index);
+  void WithdrawTimedOutRuns();
+  size_t RestorePredecessors();
   void StartBatch();
+  RowRuns TakeRuns();
   void RefreshSchema();
   bool HasRowsInBatch(const WriteOperation& operation) const;
   std::shared_ptr<Batch> DetachBatch();
   void RequeueRuns(RowRuns runs);
+  void UpdateBatchLimit(uint64_t sent_bytes, uint64_t applied_bytes);
   void HandleApplied(const proto::WriteResponse::TabletResult& result);
   void HandleBatchFailure(const CallFailure& failure);
   void HandleRefusal(RowRuns runs, const CallFailure& failure);
@@ -96,8 +116,12 @@ class TabletWriteQueue {
   Owner& owner_;
   CachedTable& table_;
   const TabletRef tablet_;
-  const uint64_t max_batch_bytes_;
+  // Lowered while the tablet defers rows, because it looks up their keys in each batch again.
+  uint64_t max_batch_bytes_;
   RowRuns runs_;
+  WithdrawnRows withdrawn_rows_;
+  bool has_retry_ = false;
+  MonotonicTime last_progress_time_;
   std::shared_ptr<Batch> batch_;
   std::shared_ptr<ClockCall> clock_call_;
   bool needs_timestamp_ = false;

@@ -24,12 +24,17 @@ WriteDispatcher::WriteDispatcher(CoreContext& context, ServerDirectory& servers)
 void WriteDispatcher::IssueBatch(WriteBatch& batch) {
   batch.sequence_number = ++last_sequence_number_;
   batch.issue_timestamp = context().observed_timestamp();
+  if (unresolved_numbers_.empty()) idle_time_.EndIdlePeriod(context().scheduler().GetTime());
+  batch.outcome_deadline =
+      context().scheduler().ComputeDeadline(context().options().unresolved_write_lifetime);
   unresolved_numbers_.insert(unresolved_numbers_.end(), batch.sequence_number);
 }
 
 void WriteDispatcher::ResolveBatch(const WriteBatch& batch) {
   unresolved_numbers_.erase(batch.sequence_number);
-  if (unresolved_numbers_.empty()) SendWatermarks();
+  if (!unresolved_numbers_.empty()) return;
+  idle_time_.BeginIdlePeriod(context().scheduler().GetTime());
+  SendWatermarks();
 }
 
 // There may be no later write to carry the watermark, and a process can end without closing its
@@ -60,6 +65,9 @@ void WriteDispatcher::SendRequest(const RequestRef& request) {
   message.set_watermark(*unresolved_numbers_.begin());
   message.set_resends_deferred_rows(true);
   message.set_accepts_encoded_row_errors(true);
+  message.set_accepts_ignored_rows(true);
+  message.set_is_deferrable(idle_time_.AllowsDeferral(context().scheduler().GetTime()) &&
+                            !request->is_hedge && request->calls.front()->last_server == nullptr);
   if (task_attempt_.job_id != 0) {
     proto::WriteRequest::TaskAttempt& attempt = *message.mutable_task_attempt();
     attempt.set_job_id(task_attempt_.job_id);
@@ -87,7 +95,8 @@ void WriteDispatcher::SendRequest(const RequestRef& request) {
     }
   }
   Send<proto::WriteResponse>(
-      request, proto::METHOD_WRITE, rpc::Lane::kInteractive, message, {rows.Release()},
+      request, task_attempt_.IsReplicated() ? proto::METHOD_WRITE_REPLICATED : proto::METHOD_WRITE,
+      rpc::Lane::kInteractive, message, {rows.Release()},
       [this, &request = *request](const auto& result, ByteReader&, const SharedBuffer&) {
         if (result.error().is_disk_full() && result.write_index() < request.calls.size()) {
           if (const TabletCallRef& call = request.calls[result.write_index()]) {
@@ -112,6 +121,7 @@ void WriteDispatcher::HandleApplied(const Request& request, std::shared_ptr<Writ
   for (const RowRun& run : batch->runs) row_count += run.row_indexes.size();
   proto::WriteResponse::TabletResult decoded_result;
   decoded_result.set_timestamp(result.timestamp());
+  decoded_result.set_was_contended(result.was_contended());
   if (!rpc::DecodeRowErrors(encoded_errors, row_count, decoded_result)) {
     return RetryMalformedResult(request, std::move(batch));
   }

@@ -10,6 +10,7 @@
 #include "absl/container/inlined_vector.h"
 #include "base/task_attempt.h"
 #include "client/routing/tablet_dispatcher.h"
+#include "client/write/idle_time_estimator.h"
 #include "client/write/write_operation.h"
 #include "proto/tserver_write.pb.h"
 
@@ -22,6 +23,7 @@ struct RowRun {
   uint64_t byte_count = 0;
   // Set within a batch, whose content never changes even if the operation is encoded again.
   std::shared_ptr<const EncodedRows> encoded_rows;
+  bool was_withdrawn = false;  // It has returned from WithdrawnRows, and is now sent in its turn.
 };
 
 using RowRuns = absl::InlinedVector<RowRun, 1>;
@@ -62,6 +64,7 @@ class WriteDispatcher : public TabletDispatcher {
   TaskAttempt task_attempt_;
   uint64_t last_sequence_number_ = 0;
   absl::btree_set<uint64_t> unresolved_numbers_;
+  IdleTimeEstimator idle_time_;
   // About the size of the retry records that each server has gained since all batches were last
   // resolved.
   absl::flat_hash_map<const Server*, uint64_t> record_bytes_;

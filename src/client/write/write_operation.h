@@ -4,12 +4,18 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
+#include <utility>
 #include <vector>
 
 #include "absl/container/inlined_vector.h"
 #include "absl/functional/any_invocable.h"
-#include "client/rows/row_encoder.h"
+#include "client/rows/write_input.h"
 #include "nyala/row_batch.h"
+
+namespace nyala::proto {
+class RowError;
+}  // namespace nyala::proto
 
 namespace nyala::client {
 
@@ -17,10 +23,16 @@ class TableHandle;
 
 // Constructed on any thread, and then used on the loop. It refers to nothing in the core, so a
 // WriteResult may keep it after the client has closed.
+//
+// An atomic write has a single row, its group, so nothing can divide it. Only its result has the
+// indexes of the caller's rows.
 class WriteOperation {
  public:
   // Keeps no buffer that `rows` has borrowed.
-  WriteOperation(const TableHandle& table, Operation operation, RowBatch rows);
+  WriteOperation(const TableHandle& table, RowOperation operation);
+  WriteOperation(const TableHandle& table, Operation operation, RowBatch rows)
+      : WriteOperation(table, RowOperation{operation, std::move(rows)}) {}
+  WriteOperation(const TableHandle& table, std::vector<RowOperation> atomic_operations);
 
   const std::shared_ptr<const TableHandle>& table_handle() const { return table_handle_; }
   TableId table_id() const { return table_id_; }
@@ -29,6 +41,8 @@ class WriteOperation {
 
   // A finished operation has released its rows, and none of them is sent in a new batch.
   bool is_finished() const { return result_.has_value(); }
+  // False once every call for it has timed out, until it is retried.
+  bool is_awaited() const { return !waiter_ids.empty(); }
   const WriteResult& result() const { return *result_; }
 
   const std::shared_ptr<const EncodedRows>& encoded_rows() const { return encoded_rows_; }
@@ -42,7 +56,13 @@ class WriteOperation {
   // A later encoding has the same keys, but may lack rows.
   const EncodedRows& bound_rows() const { return *bound_rows_; }
 
+  // Of the primary key of a row that is valid in bound_rows(), or of its atomic key prefix.
+  uint64_t HashKey(uint32_t row_index) const;
+
   bool was_encoded_again() const { return was_encoded_again_; }
+
+  // Whether the rows must not be sent to a cluster below kRelease05FeatureLevel.
+  bool HasConditionsOrGroup() const;
 
   // Fails if the rows must not be sent with the schema version of `table`.
   absl::Status CheckPreconditions(const TableDescription& table) const;
@@ -53,6 +73,8 @@ class WriteOperation {
   void RecordInvalid(size_t row_index);                            // By the current encoding.
   void RecordFailed(size_t row_index, const absl::Status& cause);  // A cause outside the row.
   void RecordUnknown(size_t row_count, const absl::Status& cause);
+  // `error` is the tablet's, for a row of `sent_rows`, and is not DEFERRED.
+  void RecordRowError(const EncodedRows& sent_rows, size_t row_index, const proto::RowError& error);
 
   bool has_unresolved_rows() const { return resolved_row_count_ < row_count_; }
   size_t unresolved_row_count() const { return row_count_ - resolved_row_count_; }
@@ -69,35 +91,44 @@ class WriteOperation {
   // without a leader. Gets their share of byte_count().
   absl::AnyInvocable<void(uint64_t)> on_stalled;
 
-  std::vector<std::string> deletable_columns;  // As in WriterOptions.
+  std::vector<std::string> deletable_columns;                       // As in WriterOptions.
+  void SetDeletableColumns(const std::vector<std::string>& names);  // If the write has a delete.
 
-  // TableWriter and WriteTracker maintain these.
+  // TableWriter, WriteThrottle and WriteTracker maintain these.
   uint64_t order = 0;  // Rises with each operation that a core starts; 0 before that.
   Duration timeout{};  // Of the call that has started it.
   bool is_schema_checked = false;
+  bool is_throttled = false;  // Delayed or rejected, and so not routed.
+  MonotonicTime routing_time;
   absl::InlinedVector<TabletId, 2> tablet_ids;  // Each tablet to which rows were routed.
   absl::InlinedVector<uint64_t, 1> waiter_ids;
 
  private:
-  // Later encodings start from the current one, whose status is ok.
-  void ReleaseCallerRows();
+  void CombineInputs(const TableDescriptionRef& table);
+  // `index` is that of the caller's row with `key`. Returns false if the row is only ignored.
+  bool AddRowError(const EncodedRows& sent_rows, size_t index, std::string_view key,
+                   const proto::RowError& error);
+  void RecordGroupErrors(const EncodedRows& sent_rows, std::string_view encoded_errors);
+  // Gives this error to each row of the group that has none.
+  void RejectGroup(RowError::Code code, const std::string& problem);
   void SetResult(WriteResult result);
 
   const std::shared_ptr<const TableHandle> table_handle_;
   const TableId table_id_;
-  const Operation operation_;
-  std::optional<RowBatch> rows_;
-  const size_t row_count_;
+  const bool is_atomic_ = false;
+  absl::InlinedVector<WriteInput, 1> inputs_;
+  size_t input_row_count_ = 0;
+  size_t row_count_ = 0;
   std::shared_ptr<const EncodedRows> encoded_rows_;
-  const size_t byte_count_;
+  size_t byte_count_ = 0;
   std::shared_ptr<const EncodedRows> bound_rows_;
 
-  bool has_caller_rows_ = true;
   bool was_encoded_again_ = false;
   size_t resolved_row_count_ = 0;
   bool has_applied_rows_ = false;
   Timestamp timestamp_ = 0;
   std::vector<RowError> row_errors_;
+  std::vector<size_t> ignored_rows_;
   size_t failed_row_count_ = 0;
   absl::Status failure_cause_;
   absl::Status unknown_cause_;

@@ -19,6 +19,7 @@ class WriteTracker {
 
   uint64_t AssignOrder() { return ++last_order_; }
   uint64_t last_order() const { return last_order_; }
+  size_t waiter_count() const { return waiters_.size(); }
 
   // Finishes `operation` if all of its rows are resolved.
   void FinishIfResolved(const WriteOperationRef& operation);

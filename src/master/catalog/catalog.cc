@@ -6,6 +6,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "absl/strings/str_cat.h"
 #include "master/catalog/name_history.h"
+#include "master/catalog/standby_damage.h"
 
 namespace nyala::master {
 namespace {
@@ -23,6 +24,7 @@ void MergeExpiredDroppedRanges(proto::TableInfo& info) {
     ++expired_count;
   }
   if (expired_count < 2) return;
+  records[expired_count - 1].set_is_merged(true);
   proto::KeyRange& merged = *records[expired_count - 1].mutable_range();
   for (int index = 0; index < expired_count - 1; ++index) {
     const proto::KeyRange& range = records[index].range();
@@ -44,7 +46,7 @@ std::vector<int> ListDroppedRanges(const Table& table) {
   }
   std::vector<int> range_indexes;
   for (int index = 0; index < table.info.ranges_size(); ++index) {
-    const TabletId first_id = table.GetRangeTablets(index).front();
+    const TabletId first_id = table.GetRangeRoots(index).front();
     if (!kept_first_ids.contains(first_id.value())) range_indexes.push_back(index);
   }
   return range_indexes;
@@ -77,7 +79,7 @@ void ExtendSuspendedOperation(Table& table) {
     ranges[range.lower()] = {range, std::vector<TabletId>(tablet_ids.begin(), tablet_ids.end())};
   }
   for (int index = 0; index < table.info.ranges_size(); ++index) {
-    const std::span<const TabletId> tablet_ids = table.GetRangeTablets(index);
+    const std::span<const TabletId> tablet_ids = table.GetRangeRoots(index);
     if (tablet_ids.front().value() < table.operation->first_new_tablet_id()) continue;
     const proto::KeyRange& range = table.info.ranges(index);
     ranges[range.lower()] = {range, {tablet_ids.begin(), tablet_ids.end()}};
@@ -117,19 +119,20 @@ bool Table::IsOperationSuspendable() const {
 
 bool Table::IsCreatingTablet(TabletId tablet_id) const {
   return operation && (operation->stage() == Operation::CREATING || operation->is_drop()) &&
-         tablet_id.value() >= operation->first_new_tablet_id();
+         tablet_id.value() >= operation->first_new_tablet_id() &&
+         children.FindLineage(tablet_id) == nullptr;
 }
 
-std::span<const TabletId> Table::GetRangeTablets(int range_index) const {
-  return layout.GetRangeTablets(tablet_ids, range_index);
+std::span<const TabletId> Table::GetRangeRoots(int range_index) const {
+  return layout.GetRangeTablets(root_ids, range_index);
 }
 
 std::vector<TabletId> Table::ListDroppedTablets() const {
   std::vector<TabletId> dropped_ids;
   for (const int range_index : ListDroppedRanges(*this)) {
-    std::ranges::copy(GetRangeTablets(range_index), std::back_inserter(dropped_ids));
+    std::ranges::copy(GetRangeRoots(range_index), std::back_inserter(dropped_ids));
   }
-  return dropped_ids;
+  return children.ListTablets(dropped_ids);
 }
 
 std::vector<TabletId> Table::ListKeptTablets() const {
@@ -139,7 +142,7 @@ std::vector<TabletId> Table::ListKeptTablets() const {
       kept_ids.emplace_back(tablet_id);
     }
   }
-  return kept_ids;
+  return children.ListTablets(kept_ids);
 }
 
 absl::Status Catalog::ApplyEncodedCommand(std::string_view bytes, Timestamp timestamp) {
@@ -168,6 +171,21 @@ absl::Status Catalog::ApplyCommand(const proto::CatalogCommand& command, Timesta
       break;
     case proto::CatalogCommand::kConfirmDrops:
       ConfirmDrops(command.confirm_drops(), timestamp);
+      break;
+    case proto::CatalogCommand::kReserveSplits:
+      ReserveSplits(command.reserve_splits());
+      break;
+    case proto::CatalogCommand::kPublishSplits:
+      PublishSplits(command.publish_splits());
+      break;
+    case proto::CatalogCommand::kForgetSplits:
+      ForgetSplits(command.forget_splits());
+      break;
+    case proto::CatalogCommand::kChangeAccess:
+      ChangeAccess(command.change_access(), timestamp);
+      break;
+    case proto::CatalogCommand::kReportStandbyProgress:
+      ReportStandbyProgress(command.report_standby_progress());
       break;
     case proto::CatalogCommand::kRefuseRequest:
       RecordRequest(command.refuse_request());
@@ -250,7 +268,7 @@ void Catalog::BeginOperation(const proto::CatalogCommand::BeginOperation& comman
   target_ids.Resize(static_cast<int>(target_layout.tablet_count()), 0);
   for (int index = 0; index < command.source_range_indexes_size(); ++index) {
     if (const int source_index = command.source_range_indexes(index); source_index >= 0) {
-      std::ranges::transform(table.GetRangeTablets(source_index),
+      std::ranges::transform(table.GetRangeRoots(source_index),
                              target_layout.GetRangeTablets(target_ids, index).begin(),
                              &TabletId::value);
     }
@@ -364,8 +382,22 @@ void Catalog::ConfirmDrops(const proto::CatalogCommand::ConfirmDrops& command,
   info.set_version(info.version() + 1);
   info.set_timestamp(timestamp);
   for (proto::TableInfo::DroppedRange& record : *info.mutable_dropped_ranges()) {
-    if (record.is_provisional()) record.set_timestamp(timestamp);
+    if (!record.is_provisional()) continue;
+    record.set_provisional_timestamp(record.timestamp());
+    record.set_timestamp(timestamp);
     record.clear_is_provisional();
+  }
+}
+
+// The target of an operation has its own copy of the progress.
+void Catalog::ReportStandbyProgress(const proto::ReportStandbyProgressRequest& report) {
+  const auto table = tables_.find(TableId(report.table_id()));
+  if (table == tables_.end() || table->second.operation || !table->second.info.has_standby())
+    return;
+  proto::StandbyState& state = *table->second.info.mutable_standby();
+  if (!state.is_damaged() && state.session().session_id() == report.session_id() &&
+      state.progress().sequence_number() < report.progress().sequence_number()) {
+    *state.mutable_progress() = report.progress();
   }
 }
 
@@ -386,21 +418,24 @@ void Catalog::PublishTarget(Table& table, Timestamp timestamp, bool is_drop_prov
   }
   for (const TabletId tablet_id : table.ListDroppedTablets()) {
     table.operation->add_sealed_tablet_ids(tablet_id.value());
+    table.children.RemoveChild(tablet_id);
   }
 
+  if (info.name() != table.info.name()) access_policy_.OnTableNamed(timestamp);
   if (table.IsVisible()) table_ids_by_name_.erase(table.info.name());
   if (!table.operation->is_drop()) table_ids_by_name_[info.name()] = TableId(info.table_id());
   table.operation->set_stage(Operation::REMOVING);
   table.info = std::move(info);
   table.layout = TabletLayout(table.info);
-  table.tablet_ids = std::vector<TabletId>(table.operation->tablet_ids().begin(),
-                                           table.operation->tablet_ids().end());
+  table.root_ids = std::vector<TabletId>(table.operation->tablet_ids().begin(),
+                                         table.operation->tablet_ids().end());
+  table.tablet_ids = table.children.ListTablets(table.root_ids);
   const auto& sealed_ids = table.operation->sealed_tablet_ids();
   if (feature_level_ < kFencingFeatureLevel || table.tablet_ids.empty() || sealed_ids.empty())
     return;
   // If the dropped tablets are the oldest, a copy of the catalog that lists a kept one lists them.
   const TabletId dropped_id(std::ranges::max(sealed_ids));
-  if (dropped_id > std::ranges::min(table.tablet_ids)) table.last_dropped_tablet_id = dropped_id;
+  if (dropped_id > std::ranges::min(table.root_ids)) table.last_dropped_tablet_id = dropped_id;
 }
 
 void Catalog::FinishOperation(TableId table_id) {
@@ -415,6 +450,9 @@ void Catalog::FinishOperation(TableId table_id) {
     table.info.clear_former_column_names();
     *record.mutable_dropped_table() = table.info;
     load_.RemoveTable(table_id);
+    absl::erase_if(published_splits_,
+                   [&](const auto& entry) { return entry.second.table_id == table_id; });
+    observer_->OnSplitsForgotten();
     tables_.erase(table_id);
   } else {
     table.operation = std::exchange(table.suspended_operation, std::nullopt);
@@ -476,7 +514,15 @@ void Catalog::RepeatTabletChanges(const proto::Losses& losses) {
       table_ids.insert(tablet->table_id);
     }
   }
-  for (const TableId table_id : table_ids) RepeatTabletChanges(tables_.at(table_id));
+  for (const TableId table_id : table_ids) {
+    Table& table = tables_.at(table_id);
+    // The operation also voids any alteration that was planned before this command.
+    RepeatTabletChanges(table);
+    if (!table.info.has_standby()) continue;
+    for (proto::TableInfo* info : {&table.info, table.operation->mutable_target()}) {
+      MarkStandbyDamaged("nyala cluster recover", *info);
+    }
+  }
 }
 
 void Catalog::RepeatTabletChanges(Table& table) {
@@ -485,7 +531,7 @@ void Catalog::RepeatTabletChanges(Table& table) {
     *operation.mutable_target() = table.info;
     operation.set_stage(Operation::ALTERING);
     operation.set_first_new_tablet_id(next_tablet_id_);
-    for (const TabletId tablet_id : table.tablet_ids) operation.add_tablet_ids(tablet_id.value());
+    for (const TabletId root_id : table.root_ids) operation.add_tablet_ids(root_id.value());
     changing_table_ids_.emplace(table.info.table_id());
   }
   Operation& operation = table.suspended_operation ? *table.suspended_operation : *table.operation;
@@ -509,10 +555,22 @@ void Catalog::AddTablet(TabletId tablet_id, Tablet tablet) {
 void Catalog::RemoveTablet(TabletId tablet_id) {
   const Tablet tablet = std::move(*tablets_.Find(tablet_id));
   tablets_.Erase(tablet_id);
+  tables_.at(tablet.table_id).children.RemoveChild(tablet_id);
+  RemoveReservation(tablet_id);
   survivor_ids_.erase(tablet_id);
   recovery_records_.erase(tablet_id);
   load_.RemoveTablet(tablet_id, tablet.table_id, tablet.configuration);
   observer_->OnTabletChanged(tablet_id, tablet.configuration, nullptr);
+}
+
+void Catalog::ChangeAccess(const proto::ChangeAccessRequest& request, Timestamp timestamp) {
+  if (finished_requests_.contains(request.request_id())) return;
+  const absl::Status status = access_policy_.ApplyChange(request, timestamp);
+  proto::RequestRecord record;
+  record.set_request_id(request.request_id());
+  record.set_status_code(static_cast<uint32_t>(status.code()));
+  record.set_status_message(std::string(status.message()));
+  RecordRequest(std::move(record));
 }
 
 void Catalog::RecordRequest(proto::RequestRecord record) {
@@ -564,17 +622,22 @@ bool Catalog::IsNameLocked(std::string_view name) const {
 }
 
 uint64_t Catalog::CountPlannedTablets() const {
-  uint64_t count = tablets_.size();
+  uint64_t count = tablets_.size() + reserved_splits_.size();
   for (const TableId table_id : changing_table_ids_) {
     count += std::ranges::count(GetTable(table_id).operation->tablet_ids(), 0U);
   }
   return count;
 }
 
+bool Catalog::IsTabletKnown(TabletId tablet_id) const {
+  return tablets_.Find(tablet_id) != nullptr || reserved_tablet_ids_.contains(tablet_id) ||
+         published_splits_.contains(tablet_id);
+}
+
 bool Catalog::IsTabletDropped(TabletId tablet_id) const {
   const std::vector<uint64_t>& bounds = unknown_tablet_id_bounds_;
   return tablet_id > kCatalogTabletId && tablet_id.value() < next_tablet_id_ &&
-         tablets_.Find(tablet_id) == nullptr &&
+         !IsTabletKnown(tablet_id) &&
          (std::ranges::upper_bound(bounds, tablet_id.value()) - bounds.begin()) % 2 == 0;
 }
 

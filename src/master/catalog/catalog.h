@@ -1,6 +1,7 @@
 // The state that the masters replicate: tables, tablets, servers and DDL operations.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <map>
 #include <optional>
@@ -9,18 +10,22 @@
 #include <string_view>
 #include <vector>
 
+#include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "absl/functional/any_invocable.h"
 #include "absl/status/status.h"
 #include "base/release.h"
 #include "base/units.h"
+#include "master/catalog/child_tablets.h"
 #include "master/catalog/configuration.h"
 #include "master/catalog/dropped_name_list.h"
 #include "master/catalog/replica_load.h"
 #include "master/catalog/tablet_layout.h"
 #include "master/catalog/tablet_map.h"
 #include "proto/catalog.pb.h"
+#include "rpc/access_policy.h"
 
 namespace nyala::master {
 
@@ -35,6 +40,24 @@ struct Tablet {
   TableId table_id;
   Configuration configuration;  // Committed in the tablet's log, and possibly outdated.
 };
+
+struct SplitRecord {
+  TableId table_id;
+  proto::TabletSplit split;
+};
+
+using SplitRecords = absl::btree_map<TabletId, SplitRecord>;  // By parent.
+
+inline std::array<TabletId, 2> GetChildIds(const proto::TabletSplit& split) {
+  return {TabletId(split.left_tablet_id()), TabletId(split.right_tablet_id())};
+}
+
+// The first configuration of both children.
+Configuration MakeChildConfiguration(const proto::TabletSplit& split);
+
+// For the lists of a CatalogSnapshot.
+void AppendSplit(TabletId parent_id, const SplitRecord& record,
+                 google::protobuf::RepeatedPtrField<proto::TableSplits>& groups);
 
 // Gives CatalogSnapshot.tablets.
 std::string EncodeTablets(TabletMap<Tablet>::Snapshot tablets);
@@ -57,7 +80,7 @@ struct Table {
   // Whether CreateReplicas may still be sent for the tablet. Until then it is never repaired.
   bool IsCreatingTablet(TabletId tablet_id) const;
 
-  std::span<const TabletId> GetRangeTablets(int range_index) const;
+  std::span<const TabletId> GetRangeRoots(int range_index) const;
 
   // The tablets that `operation` drops, and those that it keeps.
   std::vector<TabletId> ListDroppedTablets() const;
@@ -66,7 +89,9 @@ struct Table {
   proto::TableInfo info;              // Empty until the table's creation has finished.
   uint32_t initial_bucket_count = 1;  // For the ranges in the commands of earlier releases.
   TabletLayout layout;                // Of `info`.
-  std::vector<TabletId> tablet_ids;   // By slot.
+  std::vector<TabletId> root_ids;     // By slot. A root that has split names only its partition.
+  ChildTablets children;
+  std::vector<TabletId> tablet_ids;  // The current tablets, ordered by slot and then by key.
   std::optional<proto::TableOperation> operation;
   // Continues when `operation`, which then only adds ranges, has ended.
   std::optional<proto::TableOperation> suspended_operation;
@@ -84,6 +109,8 @@ class CatalogObserver {
   virtual void OnServerRecordChanged(ServerId server_id) = 0;
   // From this command on, Table::IsCreatingTablet() is false for some tablets from `first_id` on.
   virtual void OnTabletsCreated(TabletId first_id) = 0;
+  // From this command on, Catalog::IsTabletDropped() is true for some split tablets.
+  virtual void OnSplitsForgotten() {}
   virtual void OnCatalogRestored() = 0;
 };
 
@@ -109,6 +136,9 @@ class Catalog {
   const std::map<ServerId, proto::ServerRecord>& servers() const { return servers_; }
   const ReplicaLoad& load() const { return load_; }
   const absl::btree_set<TableId>& changing_table_ids() const { return changing_table_ids_; }
+  // tablets() has the parent of a reserved split, and the children of a published one.
+  const SplitRecords& reserved_splits() const { return reserved_splits_; }
+  const SplitRecords& published_splits() const { return published_splits_; }
   const absl::btree_set<ServerId>& lost_server_ids() const { return lost_server_ids_; }
   bool WasDeclaredLostByOperator(ServerId server_id) const {
     return lost_server_ids_.contains(server_id) && !replaced_server_ids_.contains(server_id);
@@ -125,6 +155,7 @@ class Catalog {
   Timestamp recovery_timestamp() const { return recovery_timestamp_; }
   uint32_t GetFirstUnusedSchemaNumber() const { return first_unused_schema_number_; }
   const DroppedNameList& dropped_names() const { return dropped_names_; }
+  const rpc::AccessPolicy& access_policy() const { return access_policy_; }
   TabletId next_tablet_id() const { return TabletId(next_tablet_id_); }
 
   const Table& GetTable(TableId table_id) const { return tables_.at(table_id); }
@@ -135,19 +166,33 @@ class Catalog {
   // Whether an unfinished operation creates, changes or renames to a table called `name`.
   bool IsNameLocked(std::string_view name) const;
 
-  // Includes the tablets that unfinished operations have yet to place.
+  // Includes the tablets that unfinished operations have yet to place, and that reserved splits
+  // add.
   uint64_t CountPlannedTablets() const;
 
-  // A tablet leaves the catalog only after it was sealed, or without ever having been visible, so
-  // this is proof that its replicas may be deleted. An ID that was never assigned, or only by a
-  // lost catalog, proves nothing.
+  // Whether the tablet is in tablets(), is the child of a reserved split, or is the parent of a
+  // published one.
+  bool IsTabletKnown(TabletId tablet_id) const;
+  // A tablet leaves the catalog only after it was sealed or split, or without ever having been
+  // visible, so this is proof that its replicas may be deleted. An ID that was never assigned, or
+  // only by a lost catalog, proves nothing.
   bool IsTabletDropped(TabletId tablet_id) const;
+  // Whether the tablet was dropped, or its children have replaced it.
+  bool IsTabletRetired(TabletId tablet_id) const {
+    return published_splits_.contains(tablet_id) || IsTabletDropped(tablet_id);
+  }
 
   // The replica from which the tablet is being recovered, or zero.
   ServerId FindSurvivor(TabletId tablet_id) const;
   // Of the last forced recovery of each tablet, which may be unfinished.
   const std::map<TabletId, proto::RecoveryRecord>& recovery_records() const {
     return recovery_records_;
+  }
+  // Whether that recovery, of the tablet or of an ancestor, took the replica on `server_id`.
+  bool WasRebuiltFrom(TabletId tablet_id, ServerId server_id) const {
+    const auto record = recovery_records_.find(tablet_id);
+    return record != recovery_records_.end() &&
+           ServerId(record->second.survivor().server_id()) == server_id;
   }
   size_t CountLostMembers(const Configuration& configuration) const;
 
@@ -163,17 +208,28 @@ class Catalog {
   void AdvanceOperation(const proto::CatalogCommand::AdvanceOperation& command,
                         Timestamp timestamp);
   void ConfirmDrops(const proto::CatalogCommand::ConfirmDrops& command, Timestamp timestamp);
+  void ReportStandbyProgress(const proto::ReportStandbyProgressRequest& report);
   void PublishTarget(Table& table, Timestamp timestamp, bool is_drop_provisional);
   void DropUnfinishedTable(Table& table, uint64_t request_id);
   void FinishOperation(TableId table_id);
   void AbortAlteration(Table& table, const proto::RequestRecord& refusal);
   void RepeatTabletChanges(Table& table);
+  void ReserveSplits(const proto::TableSplits& command);
+  void AddReservation(TabletId parent_id, SplitRecord record);
+  void RemoveReservation(TabletId parent_id);
+  void PublishSplits(const proto::TableSplits& command);
+  void ReplaceParent(TabletId parent_id, SplitRecord record);
+  void ForgetSplits(const proto::TableSplits& command);
+  void EncodeSplits(proto::CatalogSnapshot& snapshot) const;
+  // Returns false if a split lacks its table or its parent.
+  bool RestoreSplits(const proto::CatalogSnapshot& snapshot);
   absl::Status UpdateConfigurations(std::string_view bytes);
   void DeclareLosses(const proto::Losses& losses);
   void RepeatTabletChanges(const proto::Losses& losses);
   void UpdateWitnessLists(const proto::WitnessLists& changes);
   void AddTablet(TabletId tablet_id, Tablet tablet);
   void RemoveTablet(TabletId tablet_id);
+  void ChangeAccess(const proto::ChangeAccessRequest& request, Timestamp timestamp);
   void RecordRequest(proto::RequestRecord record);
   Table* FindTableInStage(uint64_t table_id, proto::TableOperation::Stage stage);
 
@@ -183,6 +239,8 @@ class Catalog {
   uint64_t next_tablet_id_ = kCatalogTabletId.value() + 1;
   std::map<TableId, Table> tables_;
   TabletMap<Tablet> tablets_;
+  SplitRecords reserved_splits_;
+  SplitRecords published_splits_;
   std::map<ServerId, proto::ServerRecord> servers_;
   absl::btree_set<ServerId> lost_server_ids_;
   absl::btree_set<ServerId> replaced_server_ids_;  // See CatalogSnapshot.
@@ -197,12 +255,14 @@ class Catalog {
   std::deque<uint64_t> finished_request_ids_;  // Oldest first.
   absl::flat_hash_map<uint64_t, proto::RequestRecord> finished_requests_;
   DroppedNameList dropped_names_;
+  rpc::AccessPolicy access_policy_;
 
   // Derived from the members above.
   absl::flat_hash_map<std::string, TableId> table_ids_by_name_;  // Visible tables only.
   absl::btree_set<TableId> changing_table_ids_;                  // Those with an operation.
   ReplicaLoad load_;
-  std::deque<uint64_t> dropped_schema_request_ids_;  // The records with a schema, oldest first.
+  absl::flat_hash_set<TabletId> reserved_tablet_ids_;  // The children of `reserved_splits_`.
+  std::deque<uint64_t> dropped_schema_request_ids_;    // The records with a schema, oldest first.
   size_t dropped_schema_bytes_ = 0;
 };
 

@@ -11,7 +11,7 @@ namespace {
 // Whether the table's lists of tablets agree with its ranges and with `tablets`.
 bool IsTableConsistent(const Table& table, const TabletMap<Tablet>& tablets) {
   const auto is_present = [&](TabletId tablet_id) { return tablets.Find(tablet_id) != nullptr; };
-  if (!table.layout.IsConsistent(table.tablet_ids.size()) ||
+  if (!table.layout.IsConsistent(table.root_ids.size()) || !table.children.IsConsistent() ||
       !std::ranges::all_of(table.tablet_ids, is_present)) {
     return false;
   }
@@ -19,8 +19,9 @@ bool IsTableConsistent(const Table& table, const TabletMap<Tablet>& tablets) {
   const auto is_consistent = [&](const proto::TableOperation& operation) {
     return TabletLayout(operation.target()).IsConsistent(operation.tablet_ids_size()) &&
            std::ranges::all_of(operation.tablet_ids(),
-                               [&](uint64_t tablet_id) {
-                                 return tablet_id == 0 || is_present(TabletId(tablet_id));
+                               [&](uint64_t root_id) {
+                                 return root_id == 0 || is_present(table.children.FindTablet(
+                                                            TabletId(root_id), {}));
                                }) &&
            std::ranges::all_of(operation.sealed_tablet_ids(),
                                [&](uint64_t tablet_id) { return is_present(TabletId(tablet_id)); });
@@ -59,17 +60,22 @@ absl::AnyInvocable<std::string()> Catalog::CreateSnapshotEncoder() const {
     proto::CatalogSnapshot::Table& output = *snapshot.add_tables();
     *output.mutable_info() = table.info;
     output.set_bucket_count(table.initial_bucket_count);
-    const auto tablet_count = static_cast<int>(table.tablet_ids.size());
+    const auto tablet_count = static_cast<int>(table.root_ids.size());
     output.mutable_tablet_ids()->Reserve(tablet_count);
-    std::ranges::transform(table.tablet_ids,
+    std::ranges::transform(table.root_ids,
                            output.mutable_tablet_ids()->AddNAlreadyReserved(tablet_count),
                            [](TabletId tablet_id) { return tablet_id.value(); });
+    for (const auto& [tablet_id, lineage] : table.children.lineages()) {
+      *output.add_children() = lineage;
+    }
     if (table.operation) *output.mutable_operation() = *table.operation;
     if (table.suspended_operation) {
       *output.mutable_suspended_operation() = *table.suspended_operation;
     }
     output.set_last_dropped_tablet_id(table.last_dropped_tablet_id.value());
   }
+  EncodeSplits(snapshot);
+  if (access_policy_.version() != 0) *snapshot.mutable_access_policy() = access_policy_.message();
   dropped_names_.EncodeNames(snapshot);
   for (const auto& [server_id, witness_ids] : witness_lists_) {
     proto::WitnessLists::List& list = *snapshot.mutable_witness_lists()->add_lists();
@@ -137,6 +143,7 @@ absl::Status Catalog::RestoreSnapshot(std::string_view bytes) {
   }
   for (const proto::RequestRecord& record : snapshot.requests()) restored.RecordRequest(record);
   restored.UpdateWitnessLists(snapshot.witness_lists());
+  restored.access_policy_ = rpc::AccessPolicy(snapshot.access_policy());
   restored.dropped_names_ = DroppedNameList(snapshot);
   for (proto::CatalogSnapshot::Table& input : *snapshot.mutable_tables()) {
     const TableId table_id(input.has_operation() ? input.operation().target().table_id()
@@ -146,7 +153,9 @@ absl::Status Catalog::RestoreSnapshot(std::string_view bytes) {
     table.initial_bucket_count = input.bucket_count();
     SetMissingBucketCounts(input.bucket_count(), table.info);
     table.layout = TabletLayout(table.info);
-    table.tablet_ids = std::vector<TabletId>(input.tablet_ids().begin(), input.tablet_ids().end());
+    table.root_ids = std::vector<TabletId>(input.tablet_ids().begin(), input.tablet_ids().end());
+    for (const proto::TabletLineage& lineage : input.children()) table.children.AddChild(lineage);
+    table.tablet_ids = table.children.ListTablets(table.root_ids);
     if (input.has_operation()) {
       table.operation = std::move(*input.mutable_operation());
       SetMissingBucketCounts(input.bucket_count(), *table.operation->mutable_target());
@@ -176,6 +185,9 @@ absl::Status Catalog::RestoreSnapshot(std::string_view bytes) {
     }
   }
 
+  if (!restored.RestoreSplits(snapshot)) {
+    return absl::DataLossError("catalog snapshot has a malformed split");
+  }
   restored.DeclareLosses(snapshot.losses());
 
   *this = std::move(restored);

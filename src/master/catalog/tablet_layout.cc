@@ -10,15 +10,6 @@
 namespace nyala::master {
 namespace {
 
-// The number of ranges that end at or before `range_key`.
-int CountRangesBelow(const proto::TableInfo& info, std::string_view range_key) {
-  const auto& ranges = info.ranges();
-  const auto end = std::partition_point(ranges.begin(), ranges.end(), [&](const auto& range) {
-    return !range.upper().empty() && range.upper() <= range_key;
-  });
-  return static_cast<int>(end - ranges.begin());
-}
-
 // The number of ranges that start before `upper`, which is unbounded if it is empty.
 int CountRangesStartingBelow(const proto::TableInfo& info, std::string_view upper) {
   const auto& ranges = info.ranges();
@@ -103,6 +94,14 @@ TabletPage TabletLayout::ListOverlappingTablets(const proto::TableInfo& info,
   page.has_more = page.tablets.size() > max_tablet_count;
   if (page.has_more) page.tablets.pop_back();
   return page;
+}
+
+int CountRangesBelow(const proto::TableInfo& info, std::string_view range_key) {
+  const auto& ranges = info.ranges();
+  const auto end = std::partition_point(ranges.begin(), ranges.end(), [&](const auto& range) {
+    return !range.upper().empty() && range.upper() <= range_key;
+  });
+  return static_cast<int>(end - ranges.begin());
 }
 
 void SetMissingBucketCounts(uint32_t bucket_count, proto::TableInfo& info) {

@@ -1,11 +1,12 @@
-// Relates the tablets of one version of a table to its partitions. A partition is one hash bucket
-// of one range. A slot is an index into a list of the table's tablets, which is ordered by range
-// and then by bucket. See journal/decisions/tablet-lookup.md.
+// Relates the root tablets of one version of a table to its partitions. A partition is one hash
+// bucket of one range. A slot is an index into a list of the table's roots, which is ordered by
+// range and then by bucket. See journal/decisions/tablet-lookup.md.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "proto/master.pb.h"
@@ -71,6 +72,9 @@ class TabletLayout {
   std::vector<Run> runs_;
   size_t tablet_count_ = 0;
 };
+
+// The number of ranges that end at or before `range_key`.
+int CountRangesBelow(const proto::TableInfo& info, std::string_view range_key);
 
 // Earlier releases stored one bucket count for the whole table, and a request may leave it out.
 void SetMissingBucketCounts(uint32_t bucket_count, proto::TableInfo& info);

@@ -115,6 +115,7 @@ void CreationRound::SendCreation(const proto::TableInfo& target, Recipient& reci
   if (request.groups().empty()) return;
   request.set_boot_id(recipient.boot_id.value());
   request.set_table_id(table_id_.value());
+  request.set_feature_level(context_.catalog.feature_level());
   request.set_schema(target.schema());
   request.set_partition_schema(target.partition_schema());
   request.set_history_retention_ms(target.history_retention_ms());

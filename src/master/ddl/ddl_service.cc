@@ -7,7 +7,7 @@ namespace {
 
 // Sends the response type of `request`. Either pointer may be null.
 void SendResponse(const DdlRequest& request, rpc::ServerCall& call, const proto::TabletError* error,
-                  const proto::TableInfo* table) {
+                  const proto::TableInfo* table, FeatureLevel feature_level = 0) {
   const auto send = [&](auto response) {
     if (error != nullptr) *response.mutable_error() = *error;
     if constexpr (requires { response.mutable_table(); }) {
@@ -16,7 +16,9 @@ void SendResponse(const DdlRequest& request, rpc::ServerCall& call, const proto:
     call.Respond(response);
   };
   if (std::holds_alternative<proto::CreateTableRequest>(request)) {
-    send(proto::CreateTableResponse());
+    proto::CreateTableResponse response;
+    response.set_feature_level(feature_level);
+    send(std::move(response));
   } else if (std::holds_alternative<proto::AlterTableRequest>(request)) {
     send(proto::AlterTableResponse());
   } else {
@@ -45,8 +47,11 @@ void DdlService::AddCall(DdlRequest request, rpc::ServerCallPtr call) {
 
 void DdlService::RunStep() {
   const MonotonicTime now = context_.runtime.clock.GetMonotonicTime();
-  waiting_calls_.remove_if([&](const WaitingCall& waiting) {
+  waiting_calls_.remove_if([&](WaitingCall& waiting) {
     if (const auto* record = context_.catalog.FindFinishedRequest(waiting.request_id)) {
+      if (!waiting.policy_version)
+        waiting.policy_version = context_.catalog.access_policy().version();
+      if (!policy_publisher_.IsPublished(*waiting.policy_version)) return false;
       RespondWithOutcome(waiting, *record);
       return true;
     }
@@ -113,7 +118,7 @@ void DdlService::RespondWithOutcome(const WaitingCall& waiting,
   if (table != nullptr && table->schema().empty()) {
     return waiting.call->RespondWithError(MakeTableNotFoundError(TableId(record.table_id())));
   }
-  SendResponse(waiting.request, *waiting.call, nullptr, table);
+  SendResponse(waiting.request, *waiting.call, nullptr, table, context_.catalog.feature_level());
 }
 
 }  // namespace nyala::master

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <list>
+#include <optional>
 #include <variant>
 
+#include "master/access/policy_publisher.h"
 #include "master/ddl/range_roller.h"
 #include "master/master_context.h"
 #include "rpc/rpc_server.h"
@@ -19,8 +21,12 @@ using DdlRequest =
 // previous; see Leader::decision_index.
 class DdlService {
  public:
-  DdlService(MasterContext& context, LogIndex& decision_index)
-      : context_(context), range_roller_(context.runtime), decision_index_(decision_index) {}
+  DdlService(MasterContext& context, LogIndex& decision_index,
+             const PolicyPublisher& policy_publisher)
+      : context_(context),
+        policy_publisher_(policy_publisher),
+        range_roller_(context.runtime),
+        decision_index_(decision_index) {}
 
   void AddCall(DdlRequest request, rpc::ServerCallPtr call);
   void RunStep();
@@ -35,6 +41,7 @@ class DdlService {
     uint64_t request_id = 0;
     DdlRequest request;
     rpc::ServerCallPtr call;
+    std::optional<Timestamp> policy_version;  // One that has the table's new name.
   };
 
   DdlEnvironment GetEnvironment() const;
@@ -43,6 +50,7 @@ class DdlService {
   void RespondWithOutcome(const WaitingCall& waiting, const proto::RequestRecord& record) const;
 
   MasterContext& context_;
+  const PolicyPublisher& policy_publisher_;
   RangeRoller range_roller_;
   std::list<WaitingCall> waiting_calls_;
   LogIndex& decision_index_;

@@ -7,6 +7,7 @@
 #include "absl/strings/str_format.h"
 #include "base/check.h"
 #include "master/catalog/name_history.h"
+#include "master/ddl/standby_tables.h"
 #include "master/ddl/table_limits.h"
 #include "schema/partition_schema.h"
 #include "schema/pending_timestamp.h"
@@ -52,9 +53,8 @@ absl::Status CheckNewName(const Catalog& catalog, const std::string& name) {
   return absl::OkStatus();
 }
 
-absl::Status CheckCapacity(const DdlEnvironment& environment, const proto::TableInfo& target,
-                           uint64_t new_tablet_count) {
-  if (new_tablet_count == 0) return absl::OkStatus();
+absl::Status CheckCatalogCapacity(const DdlEnvironment& environment, const proto::TableInfo& target,
+                                  uint64_t new_tablet_count, const char* advice) {
   if (!environment.disk_status.ok()) {
     return absl::FailedPreconditionError(
         absl::StrFormat("the masters cannot add tablets to table '%s': %s", target.name(),
@@ -63,10 +63,18 @@ absl::Status CheckCapacity(const DdlEnvironment& environment, const proto::Table
   const uint64_t tablet_count = environment.catalog.CountPlannedTablets();
   if (tablet_count + new_tablet_count > environment.options.max_tablet_count) {
     return absl::ResourceExhaustedError(absl::StrFormat(
-        "table '%s' needs %d new tablets, but the cluster has %d and its limit is %d; use fewer "
-        "hash buckets or ranges",
-        target.name(), new_tablet_count, tablet_count, environment.options.max_tablet_count));
+        "table '%s' needs %d new tablets, but the cluster has %d and its limit is %d; %s",
+        target.name(), new_tablet_count, tablet_count, environment.options.max_tablet_count,
+        advice));
   }
+  return absl::OkStatus();
+}
+
+absl::Status CheckCapacity(const DdlEnvironment& environment, const proto::TableInfo& target,
+                           uint64_t new_tablet_count) {
+  if (new_tablet_count == 0) return absl::OkStatus();
+  NYALA_RETURN_IF_ERROR(CheckCatalogCapacity(environment, target, new_tablet_count,
+                                             "use fewer hash buckets or ranges"));
   return CheckServerCount(environment.view, environment.options, target);
 }
 
@@ -188,6 +196,7 @@ OperationPlan PlanAlteration(const DdlEnvironment& environment, const Table& tab
   if (!request.expected_name().empty() && request.expected_name() != table.info.name()) {
     return MakeTableNotFoundError(request.expected_name());
   }
+  NYALA_RETURN_IF_ERROR(CheckAlterable(table.info, request));
   const bool is_renamed = !request.new_name().empty() && request.new_name() != table.info.name();
   if (is_renamed) NYALA_RETURN_IF_ERROR(CheckNewName(environment.catalog, request.new_name()));
   NYALA_RETURN_IF_ERROR(CheckHistoryRetention(request.history_retention_ms()));
@@ -210,6 +219,7 @@ OperationPlan PlanAlteration(const DdlEnvironment& environment, const Table& tab
     target.set_schema(new_schema->encoded());
     RecordFormerColumnNames(*schema, *new_schema, target);
   }
+  NYALA_RETURN_IF_ERROR(PlanStandbyState(environment.catalog, request, target));
 
   NYALA_ASSIGN_OR_RETURN(schema::PartitionSchema partition_schema,
                          schema::PartitionSchema::Decode(*schema, target.partition_schema()));
@@ -230,10 +240,16 @@ OperationPlan PlanAlteration(const DdlEnvironment& environment, const Table& tab
         "and it has no range columns; copy its rows into a new table with %d buckets",
         table.info.name(), table.info.ranges(0).bucket_count(), request.bucket_count()));
   }
+  if (request.has_auto_split()) target.set_auto_split(request.auto_split());
   if (request.stops_rolling()) target.clear_rolling_ranges();
   if (request.has_rolling_ranges()) *target.mutable_rolling_ranges() = request.rolling_ranges();
+  // A promotion does not wait for enough servers. Its due ranges are then added later.
+  const bool adds_due_ranges =
+      request.has_rolling_ranges() &&
+      (!request.has_standby_change() ||
+       CheckServerCount(environment.view, environment.options, target).ok());
   NYALA_RETURN_IF_ERROR(PlanRanges(environment, partition_schema.bucket_count(), kept,
-                                   request.add_ranges(), request.has_rolling_ranges(), command));
+                                   request.add_ranges(), adds_due_ranges, command));
   if (!is_renamed) return command;
   RenameTable(environment.catalog, request.new_name(), target);
   if (!request.expected_name().empty()) {
@@ -268,9 +284,11 @@ OperationPlan PlanOperation(const DdlEnvironment& environment,
   target.set_schema(request.schema());
   target.set_partition_schema(request.partition_schema());
   target.set_replication_factor(replication_factor);
+  target.set_auto_split(request.auto_split());
   target.set_history_retention_ms(request.history_retention_ms() == 0
                                       ? kDefaultHistoryRetentionMs
                                       : request.history_retention_ms());
+  NYALA_RETURN_IF_ERROR(PlanStandbyState(request, target));
   Ranges ranges = request.ranges();
   if (ranges.empty()) ranges.Add();
   NYALA_RETURN_IF_ERROR(ValidateRanges(*schema, partition_schema, ranges));
@@ -315,6 +333,7 @@ OperationPlan PlanOperation(const DdlEnvironment& environment,
     table = environment.catalog.FindVisibleTable(request.name());
   }
   if (table == nullptr) return MakeTableNotFoundError(request.name());
+  NYALA_RETURN_IF_ERROR(CheckDroppable(table->info));
   BeginOperation command;
   command.set_request_id(request.request_id());
   command.set_is_drop(true);
@@ -322,6 +341,13 @@ OperationPlan PlanOperation(const DdlEnvironment& environment,
   command.mutable_target()->clear_ranges();
   command.mutable_target()->clear_dropped_ranges();
   return command;
+}
+
+absl::Status CheckSplitCapacity(const DdlEnvironment& environment, const Table& table,
+                                uint64_t split_count, uint64_t key_bytes) {
+  NYALA_RETURN_IF_ERROR(
+      CheckCatalogCapacity(environment, table.info, split_count, "split at fewer keys"));
+  return CheckSplitSize(environment.catalog, environment.view, table, split_count, key_bytes);
 }
 
 absl::Status CheckServerCount(const ClusterView& view, const MasterOptions& options,

@@ -35,6 +35,10 @@ OperationPlan PlanOperation(const DdlEnvironment& environment,
 OperationPlan PlanSuspendingAddition(const DdlEnvironment& environment, const Table& table,
                                      const Ranges& ranges);
 
+// Whether the limits allow `split_count` more splits of `table`, whose keys take `key_bytes`.
+absl::Status CheckSplitCapacity(const DdlEnvironment& environment, const Table& table,
+                                uint64_t split_count, uint64_t key_bytes);
+
 // Whether enough servers accept replicas for a new tablet of `target`. Unavailable is as above.
 absl::Status CheckServerCount(const ClusterView& view, const MasterOptions& options,
                               const proto::TableInfo& target);

@@ -8,6 +8,17 @@ namespace {
 // A call takes as long as the check of this many replicas.
 constexpr size_t kReplicasPerCall = 64;
 
+// The members of a split tablet are final. But a forced recovery may have rebuilt it on another
+// server, whose replica is then the source of its children.
+bool WasExcludedBeforeSplit(const Catalog& catalog, TabletId tablet_id, ServerId server_id) {
+  const auto record = catalog.published_splits().find(tablet_id);
+  return record != catalog.published_splits().end() &&
+         std::ranges::count(record->second.split.voter_ids(), server_id.value()) == 0 &&
+         std::ranges::none_of(GetChildIds(record->second.split), [&](TabletId child_id) {
+           return catalog.WasRebuiltFrom(child_id, server_id);
+         });
+}
+
 }  // namespace
 
 InventoryCheckResult FindGarbageReplicas(const Catalog& catalog, const ServerView& server,
@@ -20,7 +31,8 @@ InventoryCheckResult FindGarbageReplicas(const Catalog& catalog, const ServerVie
     if (tablet == nullptr) {
       if (retained_ids.contains(tablet_id)) {
         verdict.has_undecided_replica = true;
-      } else if (catalog.IsTabletDropped(tablet_id)) {
+      } else if (catalog.IsTabletDropped(tablet_id) ||
+                 WasExcludedBeforeSplit(catalog, tablet_id, server.id)) {
         verdict.request.add_deletions()->set_tablet_id(tablet_id.value());
       }
       continue;

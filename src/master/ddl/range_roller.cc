@@ -4,6 +4,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "master/ddl/tablet_alterer.h"
+#include "master/split/split_policy.h"
 
 namespace nyala::master {
 namespace {
@@ -31,6 +32,41 @@ bool ShouldSuspendOperation(const DdlEnvironment& environment, const Table& tabl
     default:
       return HasBlockingTablet(environment, table.ListKeptTablets());
   }
+}
+
+// The count that the range with `current_key`, or the one before it, has needed. It is 0 if the
+// table's default suffices.
+uint32_t ChooseBucketCount(const DdlEnvironment& environment, const Table& table,
+                           const std::string& current_key) {
+  const SplitPolicy policy(environment.catalog, environment.view, environment.options);
+  if (!policy.IsEnabled(TableId(table.info.table_id()))) return 0;
+  const int current_index = CountRangesBelow(table.info, current_key);
+  uint32_t bucket_count = 0;
+  for (const int index : {current_index - 1, current_index}) {
+    if (index < 0 || index == table.info.ranges_size()) continue;
+    bucket_count = std::max(bucket_count, policy.CountNeededBuckets(table, index));
+  }
+  const schema::SchemaRef schema = *schema::Schema::Decode(table.info.schema());
+  const auto partition_schema =
+      schema::PartitionSchema::Decode(*schema, table.info.partition_schema());
+  return bucket_count > partition_schema->bucket_count() ? bucket_count : 0;
+}
+
+// Falls back to the default count if the table has no hash columns, or a limit refuses more
+// buckets.
+OperationPlan PlanAddition(const DdlEnvironment& environment, const Table& table,
+                           proto::AlterTableRequest request, const std::string& current_key) {
+  const auto plan_with_count = [&](uint32_t bucket_count) {
+    for (proto::KeyRange& range : *request.mutable_add_ranges())
+      range.set_bucket_count(bucket_count);
+    return ShouldSuspendOperation(environment, table)
+               ? PlanSuspendingAddition(environment, table, request.add_ranges())
+               : PlanOperation(environment, request);
+  };
+  if (const uint32_t bucket_count = ChooseBucketCount(environment, table, current_key)) {
+    if (OperationPlan plan = plan_with_count(bucket_count); plan.ok()) return plan;
+  }
+  return plan_with_count(0);
 }
 
 }  // namespace
@@ -64,9 +100,7 @@ std::optional<proto::CatalogCommand::BeginOperation> RangeRoller::PlanTable(
   if (request.add_ranges().empty()) {
     problems_.erase(TableId(info.table_id()));
   } else if (OperationPlan plan =
-                 ShouldSuspendOperation(environment, table)
-                     ? PlanSuspendingAddition(environment, table, request.add_ranges())
-                     : PlanOperation(environment, request);
+                 PlanAddition(environment, table, request, policy->EncodeTime(time.current));
              plan.ok()) {
     runtime_.logger.LogInfo("Adding %d ranges to table '%s'",
                             plan->target().ranges_size() - info.ranges_size(), info.name());
@@ -81,7 +115,8 @@ std::optional<proto::CatalogCommand::BeginOperation> RangeRoller::PlanTable(
   // The drop of an unavailable range would block the later ones, and all other DDL of the table.
   for (int index = 0; index < info.ranges_size() && info.ranges(index).lower() < expired->upper();
        ++index) {
-    if (HasBlockingTablet(environment, table.GetRangeTablets(index))) continue;
+    const std::vector<TabletId> tablet_ids = table.children.ListTablets(table.GetRangeRoots(index));
+    if (HasBlockingTablet(environment, tablet_ids)) continue;
     *request.add_drop_ranges() = info.ranges(index);
   }
   if (request.drop_ranges().empty()) return std::nullopt;

@@ -41,11 +41,12 @@ class RollingRanges {
   std::optional<proto::KeyRange> FindExpiredRanges(const proto::TableInfo& info,
                                                    ClusterTime time) const;
 
+  std::string EncodeTime(int64_t time) const;  // As a range key.
+
  private:
   int64_t GetLeadEnd(ClusterTime time) const { return time.current + lead_; }
   // The last time up to `time` that is a whole number of intervals from `origin`.
   int64_t AlignTime(int64_t time, int64_t origin) const;
-  std::string EncodeTime(int64_t time) const;
   // The first column of a range bound that is not empty.
   int64_t DecodeTime(const std::string& bound) const;
   // Appends whole intervals from `lower` on, until they reach `limit` or contain `last_time`.

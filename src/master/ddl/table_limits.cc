@@ -39,22 +39,38 @@ uint64_t EstimateMemoryBytes(const ClusterView& view, const proto::TableInfo& in
          4 * info.schema().size() * std::min<uint64_t>(replica_count, view.servers().size());
 }
 
-absl::Status CheckMemory(const Catalog& catalog, const ClusterView& view,
-                         const proto::TableInfo& target) {
+// Each split adds one tablet, and makes its key a bound of two.
+uint64_t EstimateSplitMemoryBytes(const Table& table, uint64_t split_count, uint64_t key_bytes) {
+  return (split_count * kReplicaMemoryBytes + 4 * key_bytes) * table.info.replication_factor();
+}
+
+// The memory that is left for replicas, if the table `excluded_id` had no roots. It is the maximum
+// while a server's limit is unknown.
+absl::StatusOr<uint64_t> ComputeAvailableMemory(const Catalog& catalog, const ClusterView& view,
+                                                TableId excluded_id) {
   uint64_t available_bytes = 0;
   for (const auto& [server_id, server] : view.servers()) {
     if (server.state == ServerState::kDead || server.state == ServerState::kLost) continue;
     if (server.state == ServerState::kUnknown ||
         (server.IsLive() && server.memory_limit_bytes == 0)) {
-      return absl::OkStatus();
+      return UINT64_MAX;
     }
     available_bytes += server.memory_limit_bytes / kReplicaMemoryDivisor;
   }
   if (available_bytes == 0) return absl::UnavailableError("no tablet server has reported");
+  uint64_t used_bytes = 0;
   for (const auto& [table_id, table] : catalog.tables()) {
-    if (table_id.value() == target.table_id()) continue;
-    available_bytes -= std::min(available_bytes, EstimateMemoryBytes(view, table.GetLatestInfo()));
+    if (table_id != excluded_id) used_bytes += EstimateMemoryBytes(view, table.GetLatestInfo());
+    used_bytes += EstimateSplitMemoryBytes(table, table.tablet_ids.size() - table.root_ids.size(),
+                                           table.children.key_bytes());
   }
+  return available_bytes - std::min(available_bytes, used_bytes);
+}
+
+absl::Status CheckMemory(const Catalog& catalog, const ClusterView& view,
+                         const proto::TableInfo& target) {
+  NYALA_ASSIGN_OR_RETURN(const uint64_t available_bytes,
+                         ComputeAvailableMemory(catalog, view, TableId(target.table_id())));
   const uint64_t needed_bytes = EstimateMemoryBytes(view, target);
   if (needed_bytes <= available_bytes) return absl::OkStatus();
   return absl::ResourceExhaustedError(absl::StrFormat(
@@ -65,10 +81,18 @@ absl::Status CheckMemory(const Catalog& catalog, const ClusterView& view,
       available_bytes / kMiB));
 }
 
-absl::Status CheckCatalogSize(const Catalog& catalog, const proto::TableInfo& target) {
-  uint64_t byte_count = target.ByteSizeLong();
+// In the catalog's snapshot.
+uint64_t CountLineageBytes(uint64_t child_count, uint64_t key_bytes) {
+  constexpr uint64_t kMaxLineageOverheadBytes = 32;
+  return child_count * kMaxLineageOverheadBytes + 2 * key_bytes;
+}
+
+absl::Status CheckCatalogSize(const Catalog& catalog, const proto::TableInfo& target,
+                              uint64_t added_bytes) {
+  uint64_t byte_count = added_bytes;
   for (const auto& [table_id, table] : catalog.tables()) {
-    byte_count += table.info.ByteSizeLong();
+    byte_count += table.info.ByteSizeLong() +
+                  CountLineageBytes(table.children.lineages().size(), table.children.key_bytes());
     if (table.operation) byte_count += table.operation->target().ByteSizeLong();
   }
   if (byte_count <= kMaxCatalogBytes) return absl::OkStatus();
@@ -104,8 +128,33 @@ absl::Status CheckTableSize(const Catalog& catalog, const ClusterView& view,
                         target.name(), bound_bytes, kMaxRangeBoundBytes));
   }
   if (!has_larger_schema && !has_larger_ranges) return absl::OkStatus();
-  NYALA_RETURN_IF_ERROR(CheckCatalogSize(catalog, target));
+  NYALA_RETURN_IF_ERROR(CheckCatalogSize(catalog, target, target.ByteSizeLong()));
   return CheckMemory(catalog, view, target);
+}
+
+absl::Status CheckSplitSize(const Catalog& catalog, const ClusterView& view, const Table& table,
+                            uint64_t split_count, uint64_t key_bytes) {
+  for (const auto& [parent_id, record] : catalog.reserved_splits()) {
+    if (record.table_id.value() != table.info.table_id()) continue;
+    ++split_count;
+    key_bytes += record.split.split_key().size();
+  }
+  if (const uint64_t total_bytes = table.children.key_bytes() + key_bytes;
+      total_bytes > kMaxSplitKeyBytes) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "the split keys of table '%s' would take %d bytes, but the limit is %d; use fewer or "
+        "shorter keys",
+        table.info.name(), total_bytes, kMaxSplitKeyBytes));
+  }
+  NYALA_RETURN_IF_ERROR(
+      CheckCatalogSize(catalog, table.info, CountLineageBytes(split_count, key_bytes)));
+  NYALA_ASSIGN_OR_RETURN(const uint64_t available_bytes, ComputeAvailableMemory(catalog, view, {}));
+  const uint64_t needed_bytes = EstimateSplitMemoryBytes(table, split_count, key_bytes);
+  if (needed_bytes <= available_bytes) return absl::OkStatus();
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "%d splits of table '%s' need %d MiB of memory on the tablet servers, which have %d MiB left "
+      "for replicas; split at fewer keys, add tablet servers, or raise --memory-limit",
+      split_count, table.info.name(), needed_bytes / kMiB + 1, available_bytes / kMiB));
 }
 
 size_t ComputeTabletWindow(const ClusterView& view, const proto::TableInfo& info,

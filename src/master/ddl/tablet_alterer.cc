@@ -1,6 +1,7 @@
 #include "master/ddl/tablet_alterer.h"
 
 #include <algorithm>
+#include <iterator>
 #include <map>
 
 #include "master/ddl/table_limits.h"
@@ -71,10 +72,14 @@ bool TabletAlterer::RunStep(const Table& table) {
   const size_t max_count =
       std::min<size_t>(context_.options.batch_tablet_count,
                        window_count - std::min(window_count, sent_tablet_count_));
+  const SplitRecords& splits = context_.catalog.published_splits();
   for (size_t count = 0; count < max_count && !ready_ids_.empty(); ++count) {
     const TabletId tablet_id = ready_ids_.back();
     ready_ids_.pop_back();
-    if (const ServerId leader_id = context_.view.FindLiveLeader(tablet_id)) {
+    if (const auto split = splits.find(tablet_id); split != splits.end()) {
+      // A parent that has confirmed the change has passed it on, and is not visited again.
+      std::ranges::copy(GetChildIds(split->second.split), std::back_inserter(ready_ids_));
+    } else if (const ServerId leader_id = context_.view.FindLiveLeader(tablet_id)) {
       ids_by_leader[leader_id].insert(tablet_id);
     } else if (!IsTabletLost(context_.catalog, context_.view, tablet_id)) {
       deferred_ids_.push_back(tablet_id);

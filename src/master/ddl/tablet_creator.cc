@@ -16,7 +16,9 @@ constexpr size_t kMinProgressLeaderCount = 1000;
 }  // namespace
 
 TabletCreator::TabletCreator(MasterContext& context, const Table& table)
-    : context_(context), table_id_(table.operation->target().table_id()) {
+    : context_(context),
+      table_id_(table.operation->target().table_id()),
+      layout_(table.operation->target()) {
   for (Slot slot = 0; std::cmp_less(slot, table.operation->tablet_ids_size()); ++slot) {
     const TabletId tablet_id = GetSlotTablet(table, slot);
     if (!tablet_id) {
@@ -78,11 +80,16 @@ bool TabletCreator::PlaceNextBatch(const Table& table, size_t max_count) {
     if (!proposals_.empty()) return true;
     placer_.emplace(context_.catalog, context_.view, PendingReplacements(), context_.options,
                     context_.runtime.random);
+    range_index_.reset();
   }
   for (size_t index = placements_.slots_size(); index < max_count; ++index) {
     if (placer_->HasUsedStepBudget()) {
       context_.request_step();
       return true;
+    }
+    const int range_index = layout_.GetPosition(unplaced_slots_[index]).range_index;
+    if (table.IsVisible() && std::exchange(range_index_, range_index) != range_index) {
+      placer_->StartAddedRange(table_id_);
     }
     const ServerIds members = placer_->PlaceTablet(table_id_, table.GetReplicationFactor(),
                                                    table.operation->tablet_ids_size());

@@ -45,9 +45,11 @@ class TabletCreator final : public StageTask {
 
   MasterContext& context_;
   TableId table_id_;
+  const TabletLayout layout_;  // Of the operation's target.
   std::deque<Slot> unplaced_slots_;
   // Placing overlaps the commit of the previous commands, whose tablets only `placer_` counts.
   std::optional<Placer> placer_;
+  std::optional<int> range_index_;                  // Of its last tablet.
   proto::CatalogCommand::PlaceTablets placements_;  // For the first of `unplaced_slots_`.
   std::deque<Proposal> proposals_;
   std::deque<Slot> placed_slots_;  // Committed, and waiting for a round.

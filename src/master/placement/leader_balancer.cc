@@ -49,9 +49,9 @@ std::vector<LeadershipTransfer> LeaderBalancer::PlanTransfers() {
     const Tablet* tablet = catalog_.tablets().Find(tablet_id);
     const ServerView* leader = view_.FindServer(view_.FindLiveLeader(tablet_id));
     if (tablet == nullptr || leader == nullptr) continue;
-    const bool is_balancing = leader->AcceptsReplicas();
+    const bool is_balancing = leader->MayLead();
     if (is_balancing && tablet->configuration.HasPendingChange()) continue;
-    const ServerId new_leader_id = ChooseNewLeader(*tablet, *leader);
+    const ServerId new_leader_id = ChooseNewLeader(tablet_id, *tablet, *leader);
     if (!new_leader_id || counts_.GetLeader(tablet_id) != leader->id) continue;
     if (is_balancing && ++balancing_transfer_count_ > kMaxBalancingTransfersPerRound) {
       changed_server_ids_.insert({leader->id, new_leader_id});
@@ -60,6 +60,7 @@ std::vector<LeadershipTransfer> LeaderBalancer::PlanTransfers() {
     if (is_balancing && windows_[new_leader_id].transfer_count++ == 0) {
       windows_[new_leader_id].initial_leader_count = view_.FindServer(new_leader_id)->leader_count;
     }
+    ledger_.CountTransfer(tablet_id, leader->id, new_leader_id);
     counts_.AssumeLeader(tablet_id, tablet->table_id, new_leader_id);
     changed_server_ids_.insert({leader->id, new_leader_id});
     transfers.push_back({tablet_id, leader->id, new_leader_id, is_balancing});
@@ -76,12 +77,12 @@ std::vector<LeadershipTransfer> LeaderBalancer::PlanTransfers() {
 
 void LeaderBalancer::StartRound() {
   balancing_transfer_count_ = 0;
-  server_count_ = std::max<size_t>(1, view_.CountServersAcceptingReplicas());
+  server_count_ = std::max<size_t>(1, view_.CountServersThatMayLead());
   uncompared_ids_ = std::exchange(changed_server_ids_, {});
   const bool awaits_return = std::ranges::any_of(view_.servers(), [&](const auto& entry) {
     const ServerView& server = entry.second;
     return server.state == ServerState::kSilent ||
-           (server.AcceptsReplicas() && !MayGainLeaderships(server));
+           (server.MayLead() && !MayGainLeaderships(server));
   });
   tolerance_percent_ = awaits_return ? kTolerancePercentDuringFailure : kTolerancePercent;
   if (awaits_return) {
@@ -106,7 +107,7 @@ void LeaderBalancer::CompareServers() {
     const ServerId server_id = uncompared_ids_.extract(uncompared_ids_.begin()).value();
     if (!view_.IsServerLive(server_id)) continue;
     const ServerView& server = *view_.FindServer(server_id);
-    if (!server.AcceptsReplicas()) AddRequiredSource(server);
+    if (!server.MayLead()) AddRequiredSource(server);
     const auto& peers = catalog_.load().GetServerLoad(server_id).shared_tablet_counts;
     for (const auto& [peer_id, tablet_count] : peers) {
       if (!view_.IsServerLive(peer_id)) continue;
@@ -116,7 +117,10 @@ void LeaderBalancer::CompareServers() {
     work_count +=
         peers.size() * std::min<size_t>(catalog_.tables().size(), server.leader_count + 1);
   }
-  if (uncompared_ids_.empty()) sampler_.emplace(catalog_, source_ids_, random_);
+  if (!uncompared_ids_.empty()) return;
+  sampler_.emplace(catalog_, source_ids_, random_);
+  // Otherwise a server that has lost its busy tablets would get idle ones in return.
+  if (!source_ids_.empty()) sampler_->PrioritizeTablets(counts_.failed_over_ids(), random_);
 }
 
 void LeaderBalancer::AddRequiredSource(const ServerView& server) {
@@ -126,8 +130,8 @@ void LeaderBalancer::AddRequiredSource(const ServerView& server) {
 }
 
 void LeaderBalancer::CompareServerPair(const ServerView& source, const ServerView& target) {
-  if (!target.AcceptsReplicas()) return;
-  if (!source.AcceptsReplicas()) return AddRequiredSource(source);
+  if (!target.MayLead()) return;
+  if (!source.MayLead()) return AddRequiredSource(source);
   if (!counts_.LeadsAnyTable(source.id, [&](TableId table_id) {
         return catalog_.tables().contains(table_id) &&
                ImprovesBalance(table_id, source.id, target.id);
@@ -142,8 +146,7 @@ void LeaderBalancer::CompareServerPair(const ServerView& source, const ServerVie
 }
 
 bool LeaderBalancer::MayGainLeaderships(const ServerView& server) const {
-  // The repair planner moves leaderships off a server with a cut link.
-  return server.link_failures.empty() && server.leadership_backoff.HasEnded(view_.running_time()) &&
+  return server.MayGainLeaderships(view_.running_time()) &&
          counts_.GetLastLossTime(server.id) <= view_.running_time() - kVerdictDelay;
 }
 
@@ -162,18 +165,22 @@ bool LeaderBalancer::ImprovesBalance(TableId table_id, ServerId source_id,
           source_counts.second - target_counts.second > GetTolerance(catalog_.tablets().size()));
 }
 
-ServerId LeaderBalancer::ChooseNewLeader(const Tablet& tablet, const ServerView& leader) {
+ServerId LeaderBalancer::ChooseNewLeader(TabletId tablet_id, const Tablet& tablet,
+                                         const ServerView& leader) {
   ServerId best_id;
   std::pair<int64_t, int64_t> best_counts;
   for (const Member& member : tablet.configuration.members) {
     const ServerView* server = view_.FindServer(member.id.server_id);
     if (member.role != Role::kVoter || server == nullptr || server == &leader ||
-        !server->AcceptsReplicas()) {
+        !server->MayLead()) {
       continue;
     }
     const auto counts = counts_.GetCounts(tablet.table_id, server->id);
-    if (leader.AcceptsReplicas()) {
-      if (!ImprovesBalance(tablet.table_id, leader.id, server->id)) continue;
+    if (leader.MayLead()) {
+      if (!ImprovesBalance(tablet.table_id, leader.id, server->id) ||
+          !ledger_.PermitsTransfer(tablet_id, leader.id, server->id)) {
+        continue;
+      }
       if (!MayGainLeaderships(*server)) {
         changed_server_ids_.insert(server->id);
         continue;

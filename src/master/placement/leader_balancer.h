@@ -7,6 +7,7 @@
 
 #include "absl/container/btree_map.h"
 #include "master/placement/leader_counts.h"
+#include "master/placement/load_ledger.h"
 #include "master/placement/tablet_sampler.h"
 #include "master/view/cluster_view.h"
 
@@ -25,10 +26,11 @@ struct LeadershipTransfer {
 // balance lowers (sum of squared per-table counts, sum of squared totals), so the rounds end.
 class LeaderBalancer {
  public:
-  LeaderBalancer(const Catalog& catalog, const ClusterView& view, const MasterOptions& options,
-                 Random& random)
+  LeaderBalancer(const Catalog& catalog, const ClusterView& view, LoadLedger& ledger,
+                 const MasterOptions& options, Random& random)
       : catalog_(catalog),
         view_(view),
+        ledger_(ledger),
         options_(options),
         random_(random),
         counts_(catalog, view) {}
@@ -58,10 +60,11 @@ class LeaderBalancer {
   bool MayGainLeaderships(const ServerView& server) const;
   int64_t GetTolerance(size_t tablet_count) const;
   bool ImprovesBalance(TableId table_id, ServerId source_id, ServerId target_id) const;
-  ServerId ChooseNewLeader(const Tablet& tablet, const ServerView& leader);
+  ServerId ChooseNewLeader(TabletId tablet_id, const Tablet& tablet, const ServerView& leader);
 
   const Catalog& catalog_;
   const ClusterView& view_;
+  LoadLedger& ledger_;
   const MasterOptions& options_;
   Random& random_;
   LeaderCounts counts_;

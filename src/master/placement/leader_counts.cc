@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace nyala::master {
+namespace {
+
+constexpr size_t kMaxFailedOverCount = 4096;
+
+}  // namespace
 
 void LeaderCounts::NoteChanges(const ClusterChanges& changes) {
   for (const TabletId tablet_id : changes.tablet_ids) worklist_.AddTablet(tablet_id);
@@ -21,6 +26,8 @@ void LeaderCounts::CountChangedTablets(size_t max_count, absl::btree_set<ServerI
     if (previous.server_id) server_ids.insert(previous.server_id);
     if (previous.server_id && !previous.is_assumed && tablet != nullptr) {
       servers_[previous.server_id].last_loss_time = view_.running_time();
+      if (failed_over_ids_.size() == kMaxFailedOverCount) failed_over_ids_.clear();
+      failed_over_ids_.insert(tablet_id);
     }
     if (leader.server_id) server_ids.insert(leader.server_id);
   });
@@ -29,6 +36,7 @@ void LeaderCounts::CountChangedTablets(size_t max_count, absl::btree_set<ServerI
 void LeaderCounts::AssumeLeader(TabletId tablet_id, TableId table_id, ServerId server_id) {
   SetLeader(tablet_id, {table_id, server_id, /*is_assumed=*/true});
   assumed_ids_.push_back(tablet_id);
+  failed_over_ids_.erase(tablet_id);
 }
 
 void LeaderCounts::RecountAssumedLeaders() {

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
 #include "master/view/tablet_worklist.h"
 
@@ -35,6 +36,10 @@ class LeaderCounts {
   // The running time at which it last lost a leadership without a planned transfer.
   std::optional<Duration> GetLastLossTime(ServerId server_id) const;
 
+  // Tablets that have lost a leader without a planned transfer, and have had none since. After a
+  // short stall of a server, those are its tablets with traffic.
+  const absl::btree_set<TabletId>& failed_over_ids() const { return failed_over_ids_; }
+
   // Whether `predicate` holds for a table of which the server leads a tablet. The order varies.
   bool LeadsAnyTable(ServerId server_id, absl::FunctionRef<bool(TableId)> predicate) const;
 
@@ -60,6 +65,7 @@ class LeaderCounts {
   TabletWorklist worklist_;
   TabletMap<CountedLeader> leaders_;
   std::vector<TabletId> assumed_ids_;
+  absl::btree_set<TabletId> failed_over_ids_;
   absl::flat_hash_map<ServerId, ServerCounts> servers_;
 };
 

@@ -87,6 +87,11 @@ Placer::Placer(const Catalog& catalog, const ClusterView& view, const PendingRep
   SummarizeCounts(all_tables_);
 }
 
+void Placer::StartAddedRange(TableId table_id) {
+  RequeueRangeLeaders(GetTableCounts(table_id));
+  range_replica_counts_.emplace();
+}
+
 ServerIds Placer::PlaceTablet(TableId table_id, uint32_t replication_factor, size_t tablet_count) {
   if (accepting_node_count_ < replication_factor) return {};
   TableCounts& table = GetTableCounts(table_id);
@@ -97,18 +102,27 @@ ServerIds Placer::PlaceTablet(TableId table_id, uint32_t replication_factor, siz
     const Node& node = nodes_[candidate.node_index];
     if (!node.accepts_replicas || candidate.conflict_score >= kHostConflictScore)
       return std::nullopt;
-    // On a tie, a server that has yet to get its share of the leaders keeps the room for them.
     const ReplicaCounts& counts = table.counts[candidate.node_index];
+    const uint64_t ceiling_cost = space_.StaysBelowCeiling(candidate.node_index, 0) ? 0 : 1;
+    if (range_replica_counts_) {
+      const auto entry = range_replica_counts_->find(candidate.node_index);
+      const uint64_t range_count = entry == range_replica_counts_->end() ? 0 : entry->second;
+      return Cost(
+          PackCounts(candidate.conflict_score, ceiling_cost,
+                     range_count + candidate.excess_peer_count * kMinTableSlack),
+          PackCounts(candidate.excess_peer_count, counts.replica_count, node.counts.replica_count));
+    }
+    // On a tie, a server that has yet to get its share of the leaders keeps the room for them.
     return Cost(
-        PackCounts(candidate.conflict_score,
-                   space_.StaysBelowCeiling(candidate.node_index, 0) ? 0 : 1,
+        PackCounts(candidate.conflict_score, ceiling_cost,
                    counts.replica_count + candidate.excess_peer_count * slack),
         PackCounts(candidate.excess_peer_count, counts.replica_count - counts.first_member_count,
                    node.counts.replica_count));
   };
 
   const auto get_min_cost = [&](uint64_t excess_peer_count) {
-    return table.min_replica_count + excess_peer_count * slack;
+    return range_replica_counts_ ? excess_peer_count * kMinTableSlack
+                                 : table.min_replica_count + excess_peer_count * slack;
   };
 
   NodeIndexes members = {FindCheapestLeader(table)};
@@ -128,6 +142,7 @@ ServerIds Placer::PlaceTablet(TableId table_id, uint32_t replication_factor, siz
   NodeIndexes added;
   for (const uint32_t node_index : members) {
     AddReplica(table, added, node_index);
+    if (range_replica_counts_) ++(*range_replica_counts_)[node_index];
     added.push_back(node_index);
     server_ids.push_back(nodes_[node_index].server->id);
   }
@@ -186,7 +201,7 @@ ReplacementTarget Placer::ChooseReplacementTarget(TabletId tablet_id, ServerId o
   return {.server_id = nodes_[target->node_index].server->id};
 }
 
-std::optional<BalancingMove> Placer::FindBalancingMove(TabletId tablet_id) {
+std::optional<BalancingMove> Placer::FindBalancingMove(TabletId tablet_id, LoadLedger& ledger) {
   const Tablet& tablet = *catalog_.tablets().Find(tablet_id);
   TableCounts& table = GetTableCounts(tablet.table_id);
   const std::vector<uint32_t>& underloaded_nodes = ListUnderloadedNodes(table);
@@ -216,24 +231,25 @@ std::optional<BalancingMove> Placer::FindBalancingMove(TabletId tablet_id) {
     if (source.outgoing_count >= move_limit ||
         (is_for_counts &&
          (underloaded_nodes.empty() ||
-          !is_improvement(table.min_replica_count, all_tables_.min_replica_count)))) {
+          !is_improvement(table.min_replica_count, all_tables_.min_replica_count) ||
+          view_.IsTabletInflated(tablet_id)))) {
       continue;
     }
 
     const auto get_cost = [&](const Candidate& candidate) -> std::optional<Cost> {
       const Node& node = nodes_[candidate.node_index];
       const int32_t table_count = table.counts[candidate.node_index].replica_count;
-      if (!node.accepts_replicas || candidate.node_index == source_index ||
-          node.incoming_count >= move_limit || candidate.conflict_score > source_conflict_score ||
-          !space_.HasRoom(candidate.node_index, data_bytes) ||
-          view_.FindLinkFailure(tablet_id, node.server->id) != nullptr) {
+      if (candidate.node_index == source_index ||
+          candidate.conflict_score > source_conflict_score ||
+          !CanTakeMove(candidate, tablet_id, data_bytes)) {
         return std::nullopt;
       }
       const bool is_required =
           candidate.conflict_score < source_conflict_score || (frees_space && is_low);
       if (!is_required &&
           !(space_.StaysBelowCeiling(candidate.node_index, data_bytes) &&
-            (frees_space || is_improvement(table_count, node.counts.replica_count)))) {
+            (frees_space || (is_improvement(table_count, node.counts.replica_count) &&
+                             ledger.PermitsMove(tablet_id, source.server->id, node.server->id))))) {
         return std::nullopt;
       }
       return Cost(PackCounts(candidate.conflict_score, candidate.excess_peer_count, table_count),
@@ -254,6 +270,38 @@ std::optional<BalancingMove> Placer::FindBalancingMove(TabletId tablet_id) {
     }
   }
   return best_move;
+}
+
+bool Placer::CanTakeMove(const Candidate& candidate, TabletId tablet_id,
+                         uint64_t data_bytes) const {
+  const Node& node = nodes_[candidate.node_index];
+  return node.accepts_replicas &&
+         std::cmp_less(node.incoming_count, options_.max_moves_per_server) &&
+         space_.HasRoom(candidate.node_index, data_bytes) &&
+         view_.FindLinkFailure(tablet_id, node.server->id) == nullptr;
+}
+
+ServerId Placer::ChooseMoveTarget(
+    TabletId tablet_id, ServerId source_id,
+    absl::FunctionRef<std::optional<TargetRating>(const ServerView&)> rate_target) {
+  const NodeIndexes kept = ListNodes(catalog_.tablets().Find(tablet_id)->configuration, source_id);
+  const uint64_t max_conflict_score = GetConflictScore(kept, node_indexes_.at(source_id));
+  const uint64_t data_bytes = view_.GetLeader(tablet_id).data_bytes;
+  const auto get_cost = [&](const Candidate& candidate) -> std::optional<Cost> {
+    if (candidate.conflict_score > max_conflict_score ||
+        !CanTakeMove(candidate, tablet_id, data_bytes) ||
+        !space_.StaysBelowCeiling(candidate.node_index, data_bytes)) {
+      return std::nullopt;
+    }
+    const std::optional<TargetRating> rating = rate_target(*nodes_[candidate.node_index].server);
+    if (!rating) return std::nullopt;
+    return Cost(PackCounts(candidate.conflict_score, rating->is_last_resort ? 1 : 0,
+                           candidate.excess_peer_count),
+                rating->cost);
+  };
+  const std::optional<Candidate> target =
+      FindCheapestNode(tablet_id, kept, get_cost, std::identity());
+  return target ? nodes_[target->node_index].server->id : ServerId();
 }
 
 void Placer::CountReplacement(const Replacement& replacement) {
@@ -291,29 +339,43 @@ bool Placer::StartNextStep(Duration max_age) {
          view_.running_time() - creation_time_ <= max_age;
 }
 
+Placer::Cost Placer::GetLeaderCost(const TableCounts& table, uint32_t node_index) const {
+  const ReplicaCounts& counts = table.counts[node_index];
+  const ReplicaCounts& totals = nodes_[node_index].counts;
+  return {PackCounts(space_.StaysBelowCeiling(node_index, 0) ? 0 : 1, counts.first_member_count,
+                     counts.replica_count),
+          PackCounts(0, totals.first_member_count, totals.replica_count)};
+}
+
+void Placer::QueueLeader(TableCounts& table, uint32_t node_index) {
+  table.leader_queue.push({GetLeaderCost(table, node_index), random_.GenerateUint64(), node_index});
+}
+
+void Placer::RequeueRangeLeaders(TableCounts& table) {
+  for (const uint32_t node_index : std::exchange(range_leader_indexes_, {}))
+    QueueLeader(table, node_index);
+}
+
 uint32_t Placer::FindCheapestLeader(TableCounts& table) {
-  const auto get_cost = [&](uint32_t node_index) {
-    const ReplicaCounts& counts = table.counts[node_index];
-    const ReplicaCounts& totals = nodes_[node_index].counts;
-    return Cost(PackCounts(space_.StaysBelowCeiling(node_index, 0) ? 0 : 1,
-                           counts.first_member_count, counts.replica_count),
-                PackCounts(0, totals.first_member_count, totals.replica_count));
-  };
   auto& queue = table.leader_queue;
-  const auto enqueue = [&](uint32_t node_index) {
-    queue.push({get_cost(node_index), random_.GenerateUint64(), node_index});
-  };
+  if (queue.empty() || !space_.StaysBelowCeiling(queue.top().node_index, 0))
+    RequeueRangeLeaders(table);
   if (queue.empty()) {
     for (uint32_t node_index = 0; node_index < nodes_.size(); ++node_index) {
-      if (nodes_[node_index].accepts_replicas) enqueue(node_index);
+      if (nodes_[node_index].accepts_replicas) QueueLeader(table, node_index);
     }
   }
-  while (queue.top().cost != get_cost(queue.top().node_index)) {
+  while (queue.top().cost != GetLeaderCost(table, queue.top().node_index)) {
     const uint32_t node_index = queue.top().node_index;
     queue.pop();
-    enqueue(node_index);
+    QueueLeader(table, node_index);
   }
-  return queue.top().node_index;
+  const uint32_t node_index = queue.top().node_index;
+  if (range_replica_counts_) {
+    queue.pop();
+    range_leader_indexes_.push_back(node_index);
+  }
+  return node_index;
 }
 
 template <typename GetCost, typename GetMinCost>

@@ -9,6 +9,8 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/node_hash_map.h"
+#include "absl/functional/function_ref.h"
+#include "master/placement/load_ledger.h"
 #include "master/placement/pending_replacements.h"
 #include "master/view/cluster_view.h"
 #include "master/view/space_ledger.h"
@@ -48,6 +50,10 @@ class Placer {
   // hosts accept replicas. `tablet_count` is the final size of the table.
   ServerIds PlaceTablet(TableId table_id, uint32_t replication_factor, size_t tablet_count);
 
+  // The next tablets are those of a range that is added to a table. The newest range often takes
+  // all writes, so its own leaders and replicas are evened out first, and then the table's.
+  void StartAddedRange(TableId table_id);
+
   // Chooses the server that should replace `old_server_id`, which may be zero. It spreads
   // concurrent copies over many targets, and returns `avoided_id` only if there is no other choice.
   ReplacementTarget ChooseReplacementTarget(TabletId tablet_id, ServerId old_server_id,
@@ -55,8 +61,24 @@ class Placer {
 
   // Every move that this returns lowers (host conflicts, location conflicts, excess bytes, sum of
   // squared per-table counts, sum of squared totals) lexicographically, so a sequence of moves
-  // ends.
-  std::optional<BalancingMove> FindBalancingMove(TabletId tablet_id);
+  // ends. A move for counts needs the permission of `ledger`.
+  std::optional<BalancingMove> FindBalancingMove(TabletId tablet_id, LoadLedger& ledger);
+
+  // Lower is better. The peer bound ranks between the two parts.
+  struct TargetRating {
+    bool is_last_resort = false;
+    uint64_t cost = 0;
+  };
+
+  // Chooses where the replica on `source_id` should move, among the servers that `rate_target`
+  // rates and that would add no conflict. Returns zero if there is none.
+  ServerId ChooseMoveTarget(
+      TabletId tablet_id, ServerId source_id,
+      absl::FunctionRef<std::optional<TargetRating>(const ServerView&)> rate_target);
+  bool MayGiveReplica(ServerId server_id) const {
+    return std::cmp_less(nodes_[node_indexes_.at(server_id)].outgoing_count,
+                         options_.max_moves_per_server);
+  }
 
   void CountReplacement(const Replacement& replacement);
 
@@ -123,7 +145,11 @@ class Placer {
   std::optional<Candidate> FindCheapestNode(TabletId tablet_id, const NodeIndexes& kept,
                                             GetCost get_cost, GetMinCost get_min_cost,
                                             const std::vector<uint32_t>* node_indexes = nullptr);
+  bool CanTakeMove(const Candidate& candidate, TabletId tablet_id, uint64_t data_bytes) const;
   uint32_t FindCheapestLeader(TableCounts& table);
+  Cost GetLeaderCost(const TableCounts& table, uint32_t node_index) const;
+  void QueueLeader(TableCounts& table, uint32_t node_index);
+  void RequeueRangeLeaders(TableCounts& table);
   std::vector<uint32_t>& GetLivePeers(uint32_t node_index);
 
   TableCounts& GetTableCounts(TableId table_id);
@@ -148,6 +174,9 @@ class Placer {
   SpaceLedger space_;
   size_t accepting_node_count_ = 0;
   size_t visit_count_ = 0;
+  // Of the added range, by node index. Its leaders leave the queue until every node has had one.
+  std::optional<absl::flat_hash_map<uint32_t, uint64_t>> range_replica_counts_;
+  std::vector<uint32_t> range_leader_indexes_;
   TableCounts all_tables_;
   absl::node_hash_map<TableId, TableCounts> tables_;
 };

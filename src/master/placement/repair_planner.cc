@@ -190,7 +190,7 @@ RepairPlanner::Diagnosis RepairPlanner::DiagnoseTablet(TabletId tablet_id,
   size_t live_count = 0;
   ServerId lost_id;
   ServerId draining_id;
-  bool has_voter_in_maintenance = false;
+  size_t maintenance_count = 0;  // Of the silent voters.
   bool has_intact_voter = false;
   const ServerId failed_id = view_.FindFailedVoter(tablet_id);
   for (const Member& member : configuration.members) {
@@ -210,7 +210,7 @@ RepairPlanner::Diagnosis RepairPlanner::DiagnoseTablet(TabletId tablet_id,
       ++live_count;
     } else if (server->mode == proto::SERVER_MODE_MAINTENANCE &&
                server->state != ServerState::kLost) {
-      has_voter_in_maintenance = true;
+      ++maintenance_count;
     } else if (server->state == ServerState::kDead || server->state == ServerState::kLost) {
       lost_id = server->id;
     } else if (link_failure != nullptr && link_failure->is_past_repair_delay && !lost_id) {
@@ -247,13 +247,15 @@ RepairPlanner::Diagnosis RepairPlanner::DiagnoseTablet(TabletId tablet_id,
     diagnosis.condition = TabletCondition::kRepairRequested;
     diagnosis.needs_replacement = diagnosis.is_repair = true;
     diagnosis.old_server_id = lost_id;
-  } else if (draining_id && live_count + (view_.IsServerLive(draining_id) ? 0 : 1) == voter_count) {
+  } else if (draining_id &&
+             live_count + maintenance_count + (view_.IsServerLive(draining_id) ? 0 : 1) ==
+                 voter_count) {
     diagnosis.condition = TabletCondition::kMoveQueued;
     diagnosis.needs_replacement = true;
     diagnosis.old_server_id = draining_id;
   } else if (diagnosis.is_under_replicated) {
-    diagnosis.condition = has_voter_in_maintenance ? TabletCondition::kInMaintenance
-                                                   : TabletCondition::kWaitingForDelay;
+    diagnosis.condition = maintenance_count != 0 ? TabletCondition::kInMaintenance
+                                                 : TabletCondition::kWaitingForDelay;
   }
   // The tablet is inspected again when the catalog has caught up with the report.
   if (diagnosis.needs_replacement && view_.newer_configurations().contains(tablet_id)) {
@@ -407,7 +409,7 @@ void RepairPlanner::PlanTransfer(TabletId tablet_id, const ServerIds& unreachabl
   for (const Member& member : members) {
     const ServerView* server = view_.FindServer(member.id.server_id);
     if (member.role != Role::kVoter || server == nullptr || server->id == leader_id ||
-        !server->AcceptsReplicas() || server->IsDegraded() ||
+        !server->MayLead() || server->IsDegraded() ||
         server->corrupt_tablet_ids.contains(tablet_id) ||
         server->id == view_.FindFailedVoter(tablet_id) ||
         view_.FindLinkFailure(tablet_id, server->id) != nullptr) {

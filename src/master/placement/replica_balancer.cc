@@ -28,11 +28,12 @@ size_t SumDeficits(const std::vector<int32_t>& replica_counts) {
 }  // namespace
 
 ReplicaBalancer::ReplicaBalancer(const Catalog& catalog, const ClusterView& view,
-                                 PendingReplacements& pending, const MasterOptions& options,
-                                 Random& random)
+                                 PendingReplacements& pending, LoadLedger& ledger,
+                                 const MasterOptions& options, Random& random)
     : catalog_(catalog),
       view_(view),
       pending_(pending),
+      ledger_(ledger),
       options_(options),
       random_(random),
       next_batch_time_(view.running_time() + options.replica_balance_delay) {}
@@ -95,6 +96,7 @@ std::vector<Replacement> ReplicaBalancer::ExamineBatch(TabletSampler& sampler) {
                                   catalog_.tablets().Find(tablet_id)->configuration.index,
                                   move.source_id, move.target_id};
     placer.CountReplacement(replacement);
+    ledger_.CountMove(replacement);
     pending_[tablet_id] = replacement;
     moves.push_back(replacement);
     busy_server_ids.insert({move.source_id, move.target_id});
@@ -107,11 +109,12 @@ std::vector<Replacement> ReplicaBalancer::ExamineBatch(TabletSampler& sampler) {
     const TabletId tablet_id = sampler.TakeTablet();
     const Tablet* tablet = catalog_.tablets().Find(tablet_id);
     if (tablet == nullptr || pending_.contains(tablet_id) ||
+        catalog_.reserved_splits().contains(tablet_id) ||
         catalog_.GetTable(tablet->table_id).operation ||
         !view_.IsTabletStable(tablet_id, tablet->configuration)) {
       continue;
     }
-    const std::optional<BalancingMove> move = placer.FindBalancingMove(tablet_id);
+    const std::optional<BalancingMove> move = placer.FindBalancingMove(tablet_id, ledger_);
     if (!move) continue;
     needs_round_ = true;
     if (move->exceeds_peer_bound) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "master/placement/imbalance_survey.h"
+#include "master/placement/load_ledger.h"
 #include "master/placement/pending_replacements.h"
 #include "master/placement/tablet_sampler.h"
 #include "master/view/cluster_view.h"
@@ -16,7 +17,7 @@ namespace nyala::master {
 class ReplicaBalancer {
  public:
   ReplicaBalancer(const Catalog& catalog, const ClusterView& view, PendingReplacements& pending,
-                  const MasterOptions& options, Random& random);
+                  LoadLedger& ledger, const MasterOptions& options, Random& random);
 
   void NoteChanges(const ClusterChanges& changes);
 
@@ -41,6 +42,7 @@ class ReplicaBalancer {
   const Catalog& catalog_;
   const ClusterView& view_;
   PendingReplacements& pending_;
+  LoadLedger& ledger_;
   const MasterOptions& options_;
   Random& random_;
   bool needs_round_ = true;

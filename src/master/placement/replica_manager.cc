@@ -1,16 +1,22 @@
 #include "master/placement/replica_manager.h"
 
+#include <algorithm>
 #include <map>
 
 namespace nyala::master {
 
 ReplicaManager::ReplicaManager(MasterContext& context)
     : context_(context),
+      ledger_(context.catalog, context.view),
       repair_planner_(context.catalog, context.view, pending_, context.options,
                       context.runtime.random),
-      replica_balancer_(context.catalog, context.view, pending_, context.options,
+      replica_balancer_(context.catalog, context.view, pending_, ledger_, context.options,
                         context.runtime.random),
-      leader_balancer_(context.catalog, context.view, context.options, context.runtime.random) {}
+      leader_balancer_(context.catalog, context.view, ledger_, context.options,
+                       context.runtime.random),
+      load_balancer_(context.catalog, context.view, pending_, ledger_, context.options,
+                     context.runtime.random),
+      last_server_change_time_(context.view.running_time()) {}
 
 void ReplicaManager::NoteChanges(const ClusterChanges& changes) {
   for (const TabletId tablet_id : changes.tablet_ids) {
@@ -22,23 +28,51 @@ void ReplicaManager::NoteChanges(const ClusterChanges& changes) {
       pending_.erase(entry);
     }
   }
+  if (changes.has_server_changed) last_server_change_time_ = context_.view.running_time();
   repair_planner_.NoteChanges(changes);
   replica_balancer_.NoteChanges(changes);
   leader_balancer_.NoteChanges(changes);
 }
 
-void ReplicaManager::RunStep() {
+void ReplicaManager::RunStep(bool is_splitting) {
   ExpireReplacements();
   SendReplacements(repair_planner_.PlanReplacements());
   SendTransfers(repair_planner_.TakeTransfers());
-  if (!repair_planner_.HasBacklog() && !repair_planner_.IsRepairActive() &&
-      repair_planner_.CountTablets(TabletCondition::kMoveQueued) == 0) {
+  const bool may_move_replicas = !is_splitting && !repair_planner_.HasBacklog() &&
+                                 !repair_planner_.IsRepairActive() &&
+                                 repair_planner_.CountTablets(TabletCondition::kMoveQueued) == 0;
+  if (!repair_planner_.HasBacklog()) BalanceLoad(may_move_replicas);
+  if (may_move_replicas) {
     SendReplacements(replica_balancer_.PlanMoves());
     if (replica_balancer_.HasBacklog()) context_.request_step();
   }
   if (!repair_planner_.HasBacklog()) SendTransfers(leader_balancer_.PlanTransfers());
   if (repair_planner_.HasBacklog() || leader_balancer_.IsInRound()) context_.request_step();
   RecordProgress();
+}
+
+void ReplicaManager::BalanceLoad(bool may_move_replicas) {
+  const ClusterView& view = context_.view;
+  const Duration now = view.running_time();
+  if (now < next_load_round_time_) return;
+  next_load_round_time_ =
+      now + std::max(context_.options.command_retry_interval, view.GetHeartbeatInterval());
+  ledger_.Recompute(pending_, context_.options);
+  const Duration delay = context_.options.replica_balance_delay;
+  if (now >= next_refusal_retry_time_) {
+    next_refusal_retry_time_ = now + delay;
+    ClusterChanges changes{.server_ids = ledger_.TakeRefusedSources()};
+    changes.has_placement_changed = !changes.server_ids.empty();
+    replica_balancer_.NoteChanges(changes);
+    leader_balancer_.NoteChanges(changes);
+  }
+  if (view.HasUnknownServer()) return;
+  const BalancingPlan plan =
+      load_balancer_.PlanRound(may_move_replicas && now >= last_server_change_time_ + delay);
+  context_.runtime.metrics.GetMetric("master_load_transfers_total").Add(std::ssize(plan.transfers));
+  context_.runtime.metrics.GetMetric("master_load_moves_total").Add(std::ssize(plan.moves));
+  SendTransfers(plan.transfers);
+  SendReplacements(plan.moves);
 }
 
 void ReplicaManager::SendReplacements(const std::vector<Replacement>& replacements) {

@@ -5,6 +5,7 @@
 
 #include "master/master_context.h"
 #include "master/placement/leader_balancer.h"
+#include "master/placement/load_balancer.h"
 #include "master/placement/repair_planner.h"
 #include "master/placement/replica_balancer.h"
 
@@ -15,12 +16,15 @@ class ReplicaManager {
   explicit ReplicaManager(MasterContext& context);
 
   void NoteChanges(const ClusterChanges& changes);
-  void RunStep();
+  // While `is_splitting`, more splits of new tablets follow at once, and would wait for their
+  // moves.
+  void RunStep(bool is_splitting);
 
   const RepairPlanner& repair_planner() const { return repair_planner_; }
   const ReplicaBalancer& replica_balancer() const { return replica_balancer_; }
 
  private:
+  void BalanceLoad(bool may_move_replicas);
   void SendReplacements(const std::vector<Replacement>& replacements);
   void HandleReplacementReply(
       const std::vector<Replacement>& replacements,
@@ -31,9 +35,14 @@ class ReplicaManager {
 
   MasterContext& context_;
   PendingReplacements pending_;
+  LoadLedger ledger_;
   RepairPlanner repair_planner_;
   ReplicaBalancer replica_balancer_;
   LeaderBalancer leader_balancer_;
+  LoadBalancer load_balancer_;
+  Duration last_server_change_time_;
+  Duration next_load_round_time_{};
+  Duration next_refusal_retry_time_{};
   Duration next_expiry_time_{};
   bool was_repair_active_ = false;
   bool was_repair_blocked_ = false;

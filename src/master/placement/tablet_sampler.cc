@@ -37,7 +37,20 @@ TabletSampler::TabletSampler(const Catalog& catalog, const absl::btree_set<Serve
   while (std::gcd(stride_, tablet_count_) != 1) ++stride_;
 }
 
+void TabletSampler::PrioritizeTablets(const absl::btree_set<TabletId>& tablet_ids, Random& random) {
+  for (const TabletId tablet_id : tablet_ids) {
+    prioritized_ids_.push_back(tablet_id);
+    std::swap(prioritized_ids_.back(),
+              prioritized_ids_[random.GenerateBelow(prioritized_ids_.size())]);
+  }
+}
+
 TabletId TabletSampler::TakeTablet() {
+  if (!prioritized_ids_.empty()) {
+    const TabletId tablet_id = prioritized_ids_.back();
+    prioritized_ids_.pop_back();
+    return tablet_id;
+  }
   --remaining_count_;
   position_ = (position_ + stride_) % tablet_count_;
   if (!tablet_ids_.empty()) return tablet_ids_[position_];

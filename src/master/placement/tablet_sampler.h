@@ -18,7 +18,10 @@ class TabletSampler {
   TabletSampler(const Catalog& catalog, const absl::btree_set<ServerId>& server_ids,
                 Random& random);
 
-  bool IsFinished() const { return remaining_count_ == 0; }
+  // Visits these tablets first, in a random order. They may then be visited again.
+  void PrioritizeTablets(const absl::btree_set<TabletId>& tablet_ids, Random& random);
+
+  bool IsFinished() const { return remaining_count_ == 0 && prioritized_ids_.empty(); }
 
   // Returns zero if the tablet at the next position no longer exists. Requires !IsFinished().
   TabletId TakeTablet();
@@ -27,6 +30,7 @@ class TabletSampler {
   const Catalog& catalog_;
   std::vector<TabletId> tablet_ids_;                        // Empty if all tablets are visited.
   std::vector<std::pair<uint64_t, TableId>> table_starts_;  // The position of each first tablet.
+  std::vector<TabletId> prioritized_ids_;
   uint64_t tablet_count_ = 0;
   uint64_t stride_ = 1;  // Coprime to `tablet_count_`.
   uint64_t position_ = 0;

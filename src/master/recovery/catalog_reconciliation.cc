@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <set>
+#include <span>
 
 #include "absl/strings/str_format.h"
 #include "absl/time/time.h"
 #include "base/check.h"
+#include "master/catalog/standby_damage.h"
 #include "master/recovery/range_selection.h"
 #include "schema/partition_schema.h"
 
@@ -38,9 +40,13 @@ bool IsCreationCommitted(const Table& table) {
 size_t CountTabletsWithoutMajority(const RangeMap& ranges) {
   size_t tablet_count = 0;
   for (const auto& [bounds, tablets] : ranges) {
-    tablet_count += std::ranges::count_if(tablets, [](const TabletEvidence* tablet) {
-      return tablet != nullptr && tablet->state != State::kMajority;
-    });
+    for (const TabletEvidence* root : tablets) {
+      if (root == nullptr) continue;
+      const auto current = root->children.empty() ? std::span(root, 1) : std::span(root->children);
+      tablet_count += std::ranges::count_if(current, [](const TabletEvidence& tablet) {
+        return tablet.state == State::kMinority || tablet.state == State::kQuarantined;
+      });
+    }
   }
   return tablet_count;
 }
@@ -71,6 +77,8 @@ class Reconciler {
     NYALA_CHECK(snapshot.ParseFromString(copy_.EncodeSnapshot()));
     first_uncertain_tablet_id_ = FindFirstUncertainTabletId(snapshot);
     snapshot.clear_tables();
+    snapshot.clear_reserved_splits();
+    snapshot.clear_published_splits();
     UpdateServers();
     uint64_t max_tablet_id = snapshot.next_tablet_id();
     for (const auto& [table_id, tablets] : inventory_.tables) {
@@ -92,12 +100,43 @@ class Reconciler {
     snapshot.set_tablets(EncodeTablets(TabletMap<Tablet>::Snapshot(tablets_)));
     snapshot.set_feature_level(std::max(snapshot.feature_level(), inventory_.feature_level));
     snapshot.set_recovery_timestamp(timestamp_);
+    RecoverAccessPolicy();
     RecordUnknownTabletIds();
     NYALA_RETURN_IF_ERROR(SkipSchemaNumbers());
     return std::move(result_);
   }
 
  private:
+  // The tablet servers may have revocations that the copy lacks. The new version makes them take
+  // the recovered names of the tables.
+  void RecoverAccessPolicy() {
+    const proto::AccessPolicy& copied = copy_.access_policy().message();
+    const proto::AccessPolicy& newest =
+        inventory_.access_policy.version() > copied.version() ? inventory_.access_policy : copied;
+    if (newest.version() == 0) return;
+    *result_.snapshot.mutable_access_policy() = newest;
+    result_.snapshot.mutable_access_policy()->clear_tables();
+    if (&newest != &copied) RemoveOutdatedNames(rpc::AccessPolicy(newest));
+    result_.snapshot.mutable_access_policy()->set_version(
+        std::max(timestamp_, newest.version() + 1));
+  }
+
+  // The former name of a renamed table would give it back to the users of that name.
+  void RemoveOutdatedNames(const rpc::AccessPolicy& policy) {
+    for (proto::CatalogSnapshot::Table& table : *result_.snapshot.mutable_tables()) {
+      const TableId table_id(table.info().table_id());
+      if (copy_.FindVisibleTable(table_id) == nullptr ||
+          !policy.ContradictsName(table_id, table.info().name())) {
+        continue;
+      }
+      const std::string name = ChooseName(table_id);
+      AddFinding(table.info(),
+                 absl::StrFormat("was renamed, and its name is lost; it is '%s' now", name));
+      table.mutable_info()->set_name(name);
+      if (table.has_operation()) table.mutable_operation()->mutable_target()->set_name(name);
+    }
+  }
+
   uint64_t ComputeUnusedNumber(uint64_t max_known_number) const {
     return std::max(max_known_number + 1, first_unused_number_);
   }
@@ -169,10 +208,12 @@ class Reconciler {
     // The sealed tablets will be deleted, and a later recovery may start from the same copy.
     output.set_last_dropped_tablet_id(table.last_dropped_tablet_id.value());
     for (const auto& [id, tablet] : evidence) {
-      if (!tablet.is_sealed || copy_.feature_level() < kFencingFeatureLevel) continue;
-      output.set_last_dropped_tablet_id(std::max(output.last_dropped_tablet_id(), id.value()));
+      if (!tablet.sealed_id || copy_.feature_level() < kFencingFeatureLevel) continue;
+      output.set_last_dropped_tablet_id(
+          std::max(output.last_dropped_tablet_id(), tablet.sealed_id.value()));
     }
     SuspendExpiry(info);
+    NYALA_RETURN_IF_ERROR(ReconcileStandby(info));
     NYALA_RETURN_IF_ERROR(CheckDefaultBucketCount(ranges, is_name_lost, info));
     const size_t unavailable_count = CountTabletsWithoutMajority(ranges);
     if (unavailable_count > 0) {
@@ -197,7 +238,7 @@ class Reconciler {
                                           const EvidenceMap& evidence, proto::TableInfo& info) {
     const ReportedDefinition* newest = nullptr;
     for (const auto& [id, tablet] : reported) {
-      if (evidence.contains(id) &&
+      if (evidence.contains(tablet.GetRootId()) &&
           (newest == nullptr || tablet.definition->schema->version() > newest->schema->version())) {
         newest = tablet.definition.get();
       }
@@ -216,48 +257,93 @@ class Reconciler {
     return true;
   }
 
-  // Returns whether a bucket gets an empty tablet.
+  // Returns whether an empty tablet replaces a lost one.
   absl::StatusOr<bool> AddRanges(const RangeMap& ranges, proto::CatalogSnapshot::Table& output) {
     proto::TableInfo& info = *output.mutable_info();
     if (info.replication_factor() == 0) info.set_replication_factor(InferReplicationFactor(ranges));
     info.clear_ranges();
-    size_t empty_count = 0;
+    const size_t previous_tablet_count = tablets_.size();
+    const size_t previous_empty_count = result_.empty_tablets.size();
     for (const auto& [bounds, tablets] : ranges) {
       proto::KeyRange& range = *info.add_ranges();
       range.set_lower(bounds.first);
       range.set_upper(bounds.second);
       range.set_bucket_count(static_cast<uint32_t>(tablets.size()));
-      const auto add_tablet = [&](const auto& tablet) {
-        output.add_tablet_ids(tablet.id.value());
-        tablets_.FindOrInsert(tablet.id) = {TableId(info.table_id()), tablet.configuration};
-      };
       for (uint32_t bucket = 0; bucket < tablets.size(); ++bucket) {
         if (tablets[bucket] != nullptr) {
-          add_tablet(*tablets[bucket]);
-        } else if (lost_server_count_ == 0 && !inventory_.has_named_server &&
-                   IsRangeNewAndInUse(tablets)) {
-          return absl::FailedPreconditionError(absl::StrFormat(
-              "table '%s' has tablets on a tablet server that no other server knows. Start that "
-              "server, or pass its address to --lost, which replaces those tablets by empty ones",
-              info.name()));
-        } else if (live_server_ids_.empty()) {
-          return absl::FailedPreconditionError("all tablet servers are lost; start a new one");
+          NYALA_RETURN_IF_ERROR(AddPartition(*tablets[bucket], output));
         } else {
-          add_tablet(PlanEmptyTablet(info, bucket));
-          ++empty_count;
+          NYALA_RETURN_IF_ERROR(AddEmptyTablet(info, bucket, IsRangeNewAndInUse(tablets)));
+          output.add_tablet_ids(result_.empty_tablets.back().id.value());
         }
       }
     }
-    if (empty_count == 0) return false;
+    const size_t empty_count = result_.empty_tablets.size() - previous_empty_count;
+    if (empty_count == 0) {
+      AddPublishedSplits(TableId(info.table_id()), ranges);
+      return false;
+    }
     AddFinding(info,
                absl::StrFormat("has lost all rows of %d of its %d tablets, which are replaced "
                                "by empty ones",
-                               empty_count, output.tablet_ids_size()));
+                               empty_count, tablets_.size() - previous_tablet_count));
     return true;
   }
 
+  absl::Status AddPartition(const TabletEvidence& root, proto::CatalogSnapshot::Table& output) {
+    const TableId table_id(output.info().table_id());
+    output.add_tablet_ids(root.id.value());
+    if (root.children.empty()) tablets_.FindOrInsert(root.id) = {table_id, root.configuration};
+    for (const TabletEvidence& child : root.children) {
+      proto::TabletLineage& lineage = *output.add_children() = child.lineage;
+      if (child.state > State::kLost) {
+        tablets_.FindOrInsert(child.id) = {table_id, child.configuration};
+        continue;
+      }
+      NYALA_RETURN_IF_ERROR(AddEmptyTablet(output.info(), root.bucket, /*must_exist=*/true));
+      lineage.set_tablet_id(result_.empty_tablets.back().id.value());
+      result_.empty_tablets.back().lineage = lineage;
+    }
+    // A parent's log may still commit its entry.
+    for (auto [parent_id, split] : root.reserved_splits) {
+      split.clear_voter_ids();
+      AppendSplit(parent_id, {table_id, split}, *result_.snapshot.mutable_reserved_splits());
+      for (const TabletId child_id : GetChildIds(split)) split_tablet_ids_.insert(child_id);
+    }
+    return absl::OkStatus();
+  }
+
+  // The parents of these splits will be deleted. So a table with an empty replacement gets none,
+  // since a parent may have the last copy of its rows.
+  void AddPublishedSplits(TableId table_id, const RangeMap& ranges) {
+    const auto add_split = [&](TabletId parent_id, proto::TabletSplit split) {
+      if (!split_tablet_ids_.insert(parent_id).second) return;
+      split.clear_split_key();
+      AppendSplit(parent_id, {table_id, std::move(split)},
+                  *result_.snapshot.mutable_published_splits());
+    };
+    for (const auto& [parent_id, record] : copy_.published_splits()) {
+      if (record.table_id == table_id) add_split(parent_id, record.split);
+    }
+    for (const auto& [bounds, tablets] : ranges) {
+      for (const TabletEvidence* root : tablets) {
+        for (const auto& [parent_id, split] : root->published_splits) add_split(parent_id, split);
+      }
+    }
+  }
+
   // For the last range of `info`. The new masters repair and balance the tablet like any other.
-  const EmptyTablet& PlanEmptyTablet(const proto::TableInfo& info, uint32_t bucket) {
+  // With `must_exist`, the tablet that it replaces was certainly created and not dropped.
+  absl::Status AddEmptyTablet(const proto::TableInfo& info, uint32_t bucket, bool must_exist) {
+    if (must_exist && lost_server_count_ == 0 && !inventory_.has_named_server) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "table '%s' has tablets on a tablet server that no other server knows. Start that "
+          "server, or pass its address to --lost, which replaces those tablets by empty ones",
+          info.name()));
+    }
+    if (live_server_ids_.empty()) {
+      return absl::FailedPreconditionError("all tablet servers are lost; start a new one");
+    }
     proto::CatalogSnapshot& snapshot = result_.snapshot;
     EmptyTablet tablet{TabletId(snapshot.next_tablet_id()), snapshot.tables_size(),
                        info.ranges_size() - 1, bucket};
@@ -268,7 +354,9 @@ class Reconciler {
       tablet.configuration.members.push_back(
           {{live_server_ids_[(tablet.id.value() + index) % server_count]}});
     }
-    return result_.empty_tablets.emplace_back(std::move(tablet));
+    tablets_.FindOrInsert(tablet.id) = {TableId(info.table_id()), tablet.configuration};
+    result_.empty_tablets.push_back(std::move(tablet));
+    return absl::OkStatus();
   }
 
   bool HasRecordOfLaterDrop(const ReportedTablets& reported) const {
@@ -322,6 +410,21 @@ class Reconciler {
                                      : absl::FormatDuration(absl::Milliseconds(retention_ms))));
   }
 
+  // Only the end of a replication makes a standby writable. Otherwise its checkpoint in the copy
+  // may precede the drop of a range or a forced recovery.
+  absl::Status ReconcileStandby(proto::TableInfo& info) {
+    if (!info.has_standby()) return absl::OkStatus();
+    NYALA_ASSIGN_OR_RETURN(const schema::SchemaRef schema, schema::Schema::Decode(info.schema()));
+    if (schema->is_read_only()) {
+      MarkStandbyDamaged("nyala master recover", info);
+      AddFinding(info, "is a standby without a valid checkpoint; create its replication again");
+    } else {
+      info.clear_standby();
+      AddFinding(info, "is no longer a standby, and any rolling ranges are lost; set them again");
+    }
+    return absl::OkStatus();
+  }
+
   // The tablets store only the bucket counts of their own ranges, which may differ from the
   // default.
   absl::Status CheckDefaultBucketCount(const RangeMap& ranges, bool is_default_lost,
@@ -368,7 +471,8 @@ class Reconciler {
         if (bounds.erase(bound) == 0) bounds.insert(bound);
       }
     };
-    std::set<TabletId> decided_ids;
+    std::set<TabletId> decided_ids = split_tablet_ids_;
+    std::erase_if(decided_ids, [&](TabletId id) { return IsDroppedInCopy(id); });
     tablets_.VisitAll([&](TabletId id, const Tablet& /*tablet*/) { decided_ids.insert(id); });
     size_t orphan_count = 0;
     size_t nonempty_orphan_count = 0;
@@ -382,9 +486,14 @@ class Reconciler {
       }
     }
     invert_range(first_uncertain_tablet_id_, snapshot.next_tablet_id());
-    copy_.tablets().VisitAll([&](TabletId id, const Tablet& /*tablet*/) {
+    const auto invert_certain_id = [&](TabletId id) {
       if (id.value() < first_uncertain_tablet_id_) invert_range(id.value(), id.value() + 1);
-    });
+    };
+    copy_.tablets().VisitAll([&](TabletId id, const Tablet& /*tablet*/) { invert_certain_id(id); });
+    for (const auto& [parent_id, record] : copy_.published_splits()) invert_certain_id(parent_id);
+    for (const auto& [parent_id, record] : copy_.reserved_splits()) {
+      std::ranges::for_each(GetChildIds(record.split), invert_certain_id);
+    }
     for (const TabletId id : decided_ids) invert_range(id.value(), id.value() + 1);
     snapshot.mutable_unknown_tablet_id_bounds()->Assign(bounds.begin(), bounds.end());
     if (orphan_count == 0) return;
@@ -443,6 +552,8 @@ class Reconciler {
   std::vector<ServerId> live_server_ids_;
   size_t lost_server_count_ = 0;  // Without those that are lost in the copy.
   TabletMap<Tablet> tablets_;
+  // The children of the reserved splits in the result, and the parents of its published ones.
+  std::set<TabletId> split_tablet_ids_;
   ReconciledCatalog result_;
 };
 

@@ -1,6 +1,7 @@
 // Brings an outdated copy of the catalog into line with the replicas on the tablet servers.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,13 +11,14 @@
 
 namespace nyala::master {
 
-// Replaces a bucket whose replicas were all on lost servers.
+// Replaces a tablet whose replicas were all on lost servers.
 struct EmptyTablet {
   TabletId id;
   int table_index = 0;  // In CatalogSnapshot.tables.
   int range_index = 0;
   uint32_t bucket = 0;
   Configuration configuration;
+  std::optional<proto::TabletLineage> lineage;  // Unset for a root.
 };
 
 struct ReconciledCatalog {
@@ -26,10 +28,10 @@ struct ReconciledCatalog {
 };
 
 // Recovers the DDL that left a trace in the tablets: new tables (without their names), new schemas,
-// and added and dropped ranges. The result deletes only what was sealed or is dropped in the copy,
-// and assigns no ID that a lost catalog may have assigned. `copy` may include commands that never
-// committed. `timestamp` is the current one, and `first_unused_number`, the time in microseconds,
-// is above the IDs and table versions of every earlier catalog.
+// added and dropped ranges, and splits. The result deletes only what was sealed or split, or is
+// dropped in the copy, and assigns no ID that a lost catalog may have assigned. `copy` may include
+// commands that never committed. `timestamp` is the current one, and `first_unused_number`, the
+// time in microseconds, is above the IDs and table versions of every earlier catalog.
 absl::StatusOr<ReconciledCatalog> ReconcileCatalog(const Catalog& copy,
                                                    const TabletInventory& inventory,
                                                    Timestamp timestamp,

@@ -66,6 +66,7 @@ proto::CreateReplicasRequest MakeCreationRequest(const proto::TableInfo& info,
   group.set_range_start(range.lower());
   group.set_range_end(range.upper());
   group.set_bucket_count(range.bucket_count());
+  if (tablet.lineage) *group.mutable_lineage() = *tablet.lineage;
   const auto& members = tablet.configuration.members;
   AppendVarint(*group.mutable_tablets(), tablet.id.value(), tablet.bucket, members.size());
   for (size_t index = 0; index < members.size(); ++index) {

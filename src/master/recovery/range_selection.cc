@@ -52,7 +52,7 @@ void RemoveGeneration(const TabletEvidence& ended, Tablets& tablets) {
 
 void RemoveDroppedTablets(Tablets& tablets) {
   for (const TabletEvidence* tablet : Tablets(tablets.rbegin(), tablets.rend())) {
-    if (tablet->is_sealed) RemoveGeneration(*tablet, tablets);
+    if (tablet->sealed_id) RemoveGeneration(*tablet, tablets);
   }
   // Deletion starts when all buckets are sealed. So beside an unsealed replica, a tablet that seems
   // deleted has moved to lost servers. Otherwise the lost tablets were dropped with it.

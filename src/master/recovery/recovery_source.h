@@ -16,6 +16,7 @@ struct RecoveryCandidate {
   LogIndex last_index = 0;
   bool is_corrupt = false;
   bool is_quarantined = false;
+  TabletId ancestor_id;  // Unless zero, the replica is one of this split tablet.
 };
 
 struct RecoverySource {

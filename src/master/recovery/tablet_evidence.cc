@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "master/recovery/split_evidence.h"
 #include "schema/partition_schema.h"
 
 namespace nyala::master {
@@ -23,9 +24,17 @@ void AdoptQuarantinedConfiguration(const TabletInventory& inventory, TabletEvide
   }
 }
 
+}  // namespace
+
+void AdoptNewerConfiguration(const proto::Configuration& reported, Configuration& configuration) {
+  if (reported.index() < configuration.index) return;
+  configuration = replication::FromProto(reported).value_or(configuration);
+}
+
 // A server that was down during a drop still has its replica, unsealed.
 void ClassifyTablet(const ServerIds& holder_ids, const TabletInventory& inventory,
                     TabletEvidence& tablet) {
+  if (holder_ids.empty()) AdoptQuarantinedConfiguration(inventory, tablet);
   const auto& members = tablet.configuration.members;
   const auto has_replica = [&](const Member& member) {
     return std::ranges::count(holder_ids, member.id.server_id) != 0;
@@ -53,46 +62,60 @@ void ClassifyTablet(const ServerIds& holder_ids, const TabletInventory& inventor
   }
 }
 
-}  // namespace
-
 EvidenceMap CollectEvidence(const Catalog& copy, const Table& table, TabletId first_uncertain_id,
                             const ReportedTablets& reported_tablets,
                             const TabletInventory& inventory) {
   EvidenceMap tablets;
-  for (size_t slot = 0; slot < table.tablet_ids.size(); ++slot) {
-    const TabletId id = table.tablet_ids[slot];
+  std::map<TabletId, ReportedTablets> split_partitions;  // By root.
+  for (size_t slot = 0; slot < table.root_ids.size(); ++slot) {
+    const TabletId id = table.root_ids[slot];
     const TabletPosition position = table.layout.GetPosition(slot);
     const proto::KeyRange& range = table.info.ranges(position.range_index);
+    const Tablet* root = copy.tablets().Find(id);
+    if (root == nullptr) split_partitions.try_emplace(id);
     tablets[id] = {.id = id,
                    .bounds = {range.lower(), range.upper()},
                    .bucket = position.bucket,
                    .bucket_count = range.bucket_count(),
-                   .configuration = copy.tablets().Find(id)->configuration,
+                   .configuration = root == nullptr ? Configuration() : root->configuration,
                    .is_listed = true};
   }
+  std::map<TabletId, const ReportedTablet*> reported_roots;
   for (const auto& [id, reported] : reported_tablets) {
-    if (!tablets.contains(id) && reported.is_omitted) continue;
-    if (id < first_uncertain_id && copy.tablets().Find(id) == nullptr) continue;
+    const TabletId root_id = reported.GetRootId();
+    const auto root = tablets.find(root_id);
+    const bool is_root_listed = root != tablets.end() && root->second.is_listed;
+    if (reported.is_omitted && !(is_root_listed && copy.IsTabletKnown(id))) continue;
+    if (id < first_uncertain_id &&
+        (!copy.IsTabletKnown(id) || (!is_root_listed && copy.IsTabletRetired(id)))) {
+      continue;
+    }
     const proto::DescribeTabletsResponse::Tablet& description = reported.description;
     const uint32_t bucket = schema::PartitionSchema::GetBucket(description.partition_start());
     if (bucket >= description.bucket_count()) continue;
     const schema::KeyRange range = schema::PartitionSchema::GetRange(description.partition_start(),
                                                                      description.partition_end());
     TabletEvidence& tablet =
-        tablets.insert({id, {id, {range.lower, range.upper}, bucket, description.bucket_count()}})
+        tablets
+            .insert({root_id,
+                     {root_id, {range.lower, range.upper}, bucket, description.bucket_count()}})
             .first->second;
-    tablet.is_sealed = description.is_sealed();
-    tablet.has_rows = description.has_rows();
-    if (description.configuration().index() >= tablet.configuration.index) {
-      tablet.configuration =
-          replication::FromProto(description.configuration()).value_or(tablet.configuration);
-    }
+    if (description.is_sealed()) tablet.sealed_id = id;
+    tablet.has_rows |= description.has_rows();
+    if (id == root_id) reported_roots[id] = &reported;
+    if (id != root_id || description.has_split()) split_partitions[root_id][id] = reported;
   }
   for (auto& [id, tablet] : tablets) {
-    const auto reported = reported_tablets.find(id);
-    if (reported == reported_tablets.end()) AdoptQuarantinedConfiguration(inventory, tablet);
-    ClassifyTablet(reported == reported_tablets.end() ? ServerIds() : reported->second.server_ids,
-                   inventory, tablet);
+    const ReportedTablet* reported = reported_roots[id];
+    if (const auto partition = split_partitions.find(id); partition != split_partitions.end()) {
+      if (reported != nullptr) partition->second[id] = *reported;
+      CollectSplitEvidence(copy, table, partition->second, inventory, tablet);
+    } else if (reported != nullptr) {
+      AdoptNewerConfiguration(reported->description.configuration(), tablet.configuration);
+      ClassifyTablet(reported->server_ids, inventory, tablet);
+    } else {
+      ClassifyTablet({}, inventory, tablet);
+    }
   }
   return tablets;
 }

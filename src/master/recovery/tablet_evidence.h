@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "master/catalog/catalog.h"
 #include "master/recovery/tablet_inventory.h"
@@ -12,6 +13,8 @@ namespace nyala::master {
 
 using RangeBounds = std::pair<std::string, std::string>;  // An empty upper bound is unbounded.
 
+// The evidence of a root that has split describes its partition: `state` is the best one among
+// `children`, and the seal of any descendant counts.
 struct TabletEvidence {
   enum class State : uint8_t {
     // A voter has deleted its replica, and no majority is left. The tablet was dropped, was never
@@ -24,11 +27,11 @@ struct TabletEvidence {
   };
 
   // Clients may have known the tablet.
-  bool WasVisible() const { return is_listed || has_rows; }
+  bool WasVisible() const { return is_listed || has_rows || !children.empty(); }
 
   // Its range was completely created after the copy. If no tablet of that range is sealed, none has
   // been deleted either, so a missing bucket is on a server that has not answered.
-  bool IsNewAndInUse() const { return !is_listed && has_rows && state == State::kMajority; }
+  bool IsNewAndInUse() const { return !is_listed && WasVisible() && state == State::kMajority; }
 
   TabletId id;
   RangeBounds bounds;
@@ -37,12 +40,24 @@ struct TabletEvidence {
   Configuration configuration;  // The most recent one.
   State state = State::kMajority;
   bool is_listed = false;  // In a visible range of the copy.
-  bool is_sealed = false;
+  TabletId sealed_id;      // Its own ID or that of a descendant. Zero if none is sealed.
   bool has_rows = false;
   bool has_missing_replica = false;  // A voter has answered without one.
+
+  std::vector<TabletEvidence> children;  // In key order. Keys without a known tablet have the ID 0.
+  proto::TabletLineage lineage;          // Of an element of `children`.
+  // By parent. A published split is empty if only its descendants are known.
+  std::map<TabletId, proto::TabletSplit> reserved_splits;
+  std::map<TabletId, proto::TabletSplit> published_splits;
 };
 
-using EvidenceMap = std::map<TabletId, TabletEvidence>;
+using EvidenceMap = std::map<TabletId, TabletEvidence>;  // By root.
+
+void AdoptNewerConfiguration(const proto::Configuration& reported, Configuration& configuration);
+
+// Sets `tablet.state`, given the servers that have a replica.
+void ClassifyTablet(const ServerIds& holder_ids, const TabletInventory& inventory,
+                    TabletEvidence& tablet);
 
 // Covers the tablets that `table` lists in `copy`, and those of `reported_tablets` from
 // `first_uncertain_id` on. The copy is right about lower IDs.

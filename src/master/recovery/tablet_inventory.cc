@@ -14,6 +14,11 @@ void MergeDescription(const proto::DescribeTabletsResponse::Tablet& replica,
                       proto::DescribeTabletsResponse::Tablet& merged) {
   merged.set_is_sealed(merged.is_sealed() || replica.is_sealed());
   merged.set_has_rows(merged.has_rows() || replica.has_rows());
+  merged.set_has_released_rows(merged.has_released_rows() || replica.has_released_rows());
+  if (replica.has_split() && !merged.is_split_applied()) {
+    *merged.mutable_split() = replica.split();
+    merged.set_is_split_applied(replica.is_split_applied());
+  }
   merged.set_max_dropped_tablet_id(
       std::max(merged.max_dropped_tablet_id(), replica.max_dropped_tablet_id()));
   if (replica.configuration().index() > merged.configuration().index()) {
@@ -26,6 +31,9 @@ void MergeDescription(const proto::DescribeTabletsResponse::Tablet& replica,
 absl::Status TabletInventory::AddResponse(const proto::DescribeTabletsResponse& response,
                                           ClusterId cluster_id) {
   feature_level = std::max(feature_level, response.feature_level());
+  if (response.access_policy().version() > access_policy.version()) {
+    access_policy = response.access_policy();
+  }
   for (const uint64_t id : response.absent_tablet_ids()) absent_tablet_ids.emplace(id);
   for (const proto::QuarantinedDirectory& directory : response.quarantined_directories()) {
     if (ClusterId(directory.cluster_id()) != cluster_id) continue;
@@ -54,6 +62,9 @@ absl::Status TabletInventory::AddResponse(const proto::DescribeTabletsResponse& 
                                  .first->second;
     MergeDescription(replica, tablet.description);
     tablet.server_ids.emplace_back(response.server_id());
+    if (!replica.is_split_applied() || replica.may_create_children()) {
+      tablet.splitting_server_ids.emplace_back(response.server_id());
+    }
     if (definition->schema->version() > tablet.definition->schema->version()) {
       tablet.definition = definition;
     }
@@ -66,7 +77,7 @@ absl::Status TabletInventory::AddResponse(const proto::DescribeTabletsResponse& 
 absl::btree_set<TabletId> TabletInventory::ListUndescribedTablets(const Catalog& copy) const {
   absl::btree_set<TabletId> tablet_ids = absent_tablet_ids;
   absl::erase_if(tablet_ids, [&](TabletId id) {
-    return id < copy.next_tablet_id() && copy.tablets().Find(id) == nullptr;
+    return id < copy.next_tablet_id() && (!copy.IsTabletKnown(id) || copy.IsTabletRetired(id));
   });
   for (const auto& [table_id, tablets] : tables) {
     for (const auto& [id, tablet] : tablets) {

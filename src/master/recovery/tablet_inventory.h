@@ -22,9 +22,15 @@ struct ReportedDefinition {
 
 // The most recent state that any replica has.
 struct ReportedTablet {
+  TabletId GetRootId() const {
+    return TabletId(description.has_lineage() ? description.lineage().root_tablet_id()
+                                              : description.tablet_id());
+  }
+
   proto::DescribeTabletsResponse::Tablet description;
   std::shared_ptr<const ReportedDefinition> definition;
-  ServerIds server_ids;    // Those that have a replica.
+  ServerIds server_ids;            // Those that have a replica.
+  ServerIds splitting_server_ids;  // Those of them that will create the children of a split.
   bool is_omitted = true;  // An earlier recovery has stopped all of these replicas from serving.
 };
 
@@ -41,6 +47,7 @@ struct TabletInventory {
   // The most recent one among each tablet's quarantined replicas.
   std::map<TabletId, proto::Configuration> quarantined_configurations;
   FeatureLevel feature_level = 0;
+  proto::AccessPolicy access_policy;  // The newest.
 
   // Every known tablet server. Each has either answered, or is in `lost_server_ids`.
   std::map<ServerId, std::string> server_addresses;

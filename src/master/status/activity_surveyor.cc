@@ -54,6 +54,22 @@ struct Broadcast : std::enable_shared_from_this<Broadcast<Request, Response>> {
   std::vector<Response> responses;  // Of `answered_ids`.
 };
 
+void AddNames(const MasterContext& context, proto::GetActivityResponse& activity) {
+  const auto get_table_name = [&](uint64_t table_id) {
+    const proto::TableInfo* table = context.catalog.FindLastTableInfo(TableId(table_id));
+    return table != nullptr ? table->name() : "";
+  };
+  for (proto::ScanActivity& scan : *activity.mutable_scans()) {
+    scan.set_table_name(get_table_name(scan.table_id()));
+  }
+  for (auto* usages : {activity.mutable_tables(), activity.mutable_tablets()}) {
+    for (proto::Usage& usage : *usages) usage.set_name(get_table_name(usage.table_id()));
+  }
+  for (proto::Usage& usage : *activity.mutable_servers()) {
+    usage.set_name(context.GetTabletServerAddress(ServerId(usage.id())).address());
+  }
+}
+
 }  // namespace
 
 void ActivitySurveyor::GetSurvey(const SurveyScope& scope, Duration timeout, Callback on_done) {
@@ -123,10 +139,7 @@ void ActivitySurveyor::StartSurvey(const SurveyScope& scope) {
         Survey{start_time, diagnosis::MergeActivity(result.responses, kListedEntryCount)});
     survey.total.set_unanswered_server_count(result.server_ids.size() - result.responses.size());
     survey.uncounted_tablet_count = CountUnreportedTablets(scope, result.responses);
-    for (proto::ScanActivity& scan : *survey.total.mutable_scans()) {
-      const proto::TableInfo* table = context_.catalog.FindLastTableInfo(TableId(scan.table_id()));
-      if (table != nullptr) scan.set_table_name(table->name());
-    }
+    AddNames(context_, survey.total);
     for (size_t index = 0; scope.tablet_id && index < result.responses.size(); ++index) {
       survey.replicas[result.answered_ids[index]] = result.responses[index];
     }

@@ -16,6 +16,19 @@ MetricValues GetHealthMetrics(const diagnosis::HealthSummary& verdict) {
   return values;
 }
 
+MetricValues GetStandbyMetrics(const proto::GetClusterStatusResponse& cluster) {
+  MetricValues values;
+  for (const proto::StandbyStatus& table : cluster.standby_tables()) {
+    const std::string labels =
+        FormatLabels({{"table_id", absl::StrCat(table.table_id())}, {"table", table.table_name()}});
+    const proto::StandbyProgress& progress = table.state().progress();
+    values["standby_lag_milliseconds" + labels] = static_cast<int64_t>(table.lag_ms());
+    values["standby_has_checkpoint" + labels] = progress.standby_timestamp() != 0 ? 1 : 0;
+    values["standby_has_error" + labels] = progress.error().empty() ? 0 : 1;
+  }
+  return values;
+}
+
 MetricValues GetTableMetrics(const Catalog& catalog, const RepairPlanner& planner) {
   MetricValues values;
   for (const auto& [table_id, table] : catalog.tables()) {

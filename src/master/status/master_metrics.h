@@ -10,6 +10,7 @@
 namespace nyala::master {
 
 MetricValues GetHealthMetrics(const diagnosis::HealthSummary& verdict);
+MetricValues GetStandbyMetrics(const proto::GetClusterStatusResponse& cluster);
 MetricValues GetTableMetrics(const Catalog& catalog, const RepairPlanner& planner);
 
 // `planner` is null unless this master leads. Only the leader reports the health of tablets, so

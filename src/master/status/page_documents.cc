@@ -1,9 +1,12 @@
 // The shared parts, the overview and the activity page.
 #include "master/status/page_documents.h"
 
+#include <functional>
+
 #include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
+#include "absl/strings/str_cat.h"
 #include "absl/strings/str_format.h"
 #include "diagnosis/activity.h"
 
@@ -42,6 +45,25 @@ Json DescribeClient(const proto::ClientActivity& client) {
           {"gets_per_second", traffic.gets().requests_per_second()},
           {"scans_per_second", traffic.scans().requests_per_second()},
           {"bytes_per_second", diagnosis::GetBytesPerSecond(traffic)}};
+}
+
+Json RankUsages(const HttpRequest& request,
+                const google::protobuf::RepeatedPtrField<proto::Usage>& usages,
+                bool are_servers = false) {
+  std::vector<proto::Usage> ranked(usages.begin(), usages.end());
+  if (request.GetParameter("sort") == "size") {
+    std::ranges::stable_sort(ranked, std::greater(), &proto::Usage::data_bytes);
+  }
+  ranked.resize(std::min(ranked.size(), kOverviewListSize));
+  Json items = Json::array();
+  for (const proto::Usage& usage : ranked) {
+    items.push_back({{"id", are_servers ? FormatId(usage.id()) : absl::StrCat(usage.id())},
+                     {"name", usage.name()},
+                     {"table_id", usage.table_id()},
+                     {"load_percent", diagnosis::GetLoadPercent(usage.load())},
+                     {"data_bytes", usage.data_bytes()}});
+  }
+  return items;
 }
 
 Json DescribeProgress(const PageInput& input) {
@@ -144,6 +166,8 @@ Json DescribeSurvey(const PageInput& input) {
   for (const proto::ScanActivity& scan : total.scans()) scans.push_back(DescribeScan(scan));
   Json clients = Json::array();
   for (const auto& client : total.clients()) clients.push_back(DescribeClient(client));
+  // The clients' rates cover all tables.
+  if (input.request.user_name) clients.clear();
   const Duration age = input.context.runtime.clock.GetMonotonicTime() - input.survey->start_time;
   return {{"age_seconds", ToSeconds(age)},
           {"unanswered_server_count", total.unanswered_server_count()},
@@ -155,6 +179,9 @@ Json DescribeSurvey(const PageInput& input) {
           {"traffic", Json::array({DescribeTraffic("Writes", total.traffic().writes()),
                                    DescribeTraffic("Point reads", total.traffic().gets()),
                                    DescribeTraffic("Scans", total.traffic().scans())})},
+          {"servers", RankUsages(input.request, total.servers(), /*are_servers=*/true)},
+          {"tables", RankUsages(input.request, total.tables())},
+          {"tablets", RankUsages(input.request, total.tablets())},
           {"scans", std::move(scans)},
           {"clients", std::move(clients)}};
 }

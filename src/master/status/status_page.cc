@@ -43,10 +43,13 @@ Json DescribeHealth(const PageInput& input) {
   if (!input.verdict) return nullptr;
   Json findings = Json::array();
   for (const HealthFinding& finding : input.verdict->ListFindings()) {
-    findings.push_back({{"kind", finding.kind},
-                        {"severity", GetHealthStateName(finding.severity)},
-                        {"message", finding.message},
-                        {"next_step", finding.next_step}});
+    // A message may name any table.
+    const bool is_hidden = input.request.user_name.has_value();
+    findings.push_back(
+        {{"kind", finding.kind},
+         {"severity", GetHealthStateName(finding.severity)},
+         {"message", is_hidden ? finding.kind : finding.message},
+         {"next_step", is_hidden ? "The details need the role `reader`." : finding.next_step}});
   }
   return {{"state", GetHealthStateName(input.verdict->GetState())}, {"findings", findings}};
 }

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "master/access/page_access.h"
 #include "master/status/master_metrics.h"
 #include "master/status/status_page.h"
 
@@ -69,6 +70,13 @@ bool StatusService::ServePage(const HttpRequest& request, HttpResponder& respond
     return true;
   }
   if (!IsPagePath(request.path)) return false;
+  if (request.user_name && request.path == "/") {
+    return ServePage({"/tables", request.parameters, request.user_name}, respond);
+  }
+  if (std::optional<HttpResponse> refusal = FindPageRefusal(context_.catalog, request)) {
+    respond(*std::move(refusal));
+    return true;
+  }
   GetVerdict([this, request, respond = std::move(respond)](const auto& verdict) mutable {
     auto render = [this, request, verdict,
                    respond = std::move(respond)](const Survey* survey) mutable {
@@ -88,8 +96,9 @@ MetricValues StatusService::GetLeaderMetrics() const {
   if (!leader_) return {};
   MetricValues values =
       GetTableMetrics(context_.catalog, leader_->replica_manager.repair_planner());
-  values.merge(
-      GetHealthMetrics(diagnosis::AssessCluster(leader_->admin_service.DescribeCluster())));
+  const proto::GetClusterStatusResponse cluster = leader_->admin_service.DescribeCluster();
+  values.merge(GetStandbyMetrics(cluster));
+  values.merge(GetHealthMetrics(diagnosis::AssessCluster(cluster)));
   return values;
 }
 

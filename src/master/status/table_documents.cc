@@ -1,8 +1,10 @@
 // The documents of the lists of tables and tablets, and of one table's or tablet's page.
+#include <span>
 #include <tuple>
 
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "master/access/page_access.h"
 #include "master/status/page_documents.h"
 #include "schema/partition_schema.h"
 #include "schema/value_text.h"
@@ -40,6 +42,7 @@ class TableLayout {
     }
     const std::optional<uint32_t>& version_index = schema_->version_column_index();
     return {{"columns", std::move(columns)},
+            {"atomic_key_columns", absl::StrJoin(schema_->ListAtomicKeyColumnNames(), ", ")},
             {"version_column", version_index ? schema_->column(*version_index).name : ""},
             {"primary_key", JoinNames(schema_->key_column_indexes())},
             {"hash_columns", JoinNames(partitioning_.GetHashColumnIndexes(*schema_))},
@@ -65,13 +68,20 @@ class TableLayout {
     return runs;
   }
 
-  std::string DescribePartition(const Table& table, size_t slot) const {
+  std::string DescribePartition(const Table& table, TabletId tablet_id, size_t slot) const {
     const TabletPosition position = table.layout.GetPosition(slot);
     const proto::KeyRange& range = table.info.ranges(position.range_index);
     std::vector<std::string> parts;
     if (range.bucket_count() > 1) parts.push_back(absl::StrCat("bucket ", position.bucket));
     if (!range.lower().empty()) parts.push_back("from " + FormatBound(range.lower()));
     if (!range.upper().empty()) parts.push_back("below " + FormatBound(range.upper()));
+    const proto::TabletLineage lineage = table.children.GetLineage(tablet_id);
+    if (!lineage.key_start().empty()) {
+      parts.push_back("keys from " + schema::FormatKey(*schema_, lineage.key_start()));
+    }
+    if (!lineage.key_end().empty()) {
+      parts.push_back("keys below " + schema::FormatKey(*schema_, lineage.key_end()));
+    }
     return parts.empty() ? "all keys" : absl::StrJoin(parts, ", ");
   }
 
@@ -100,6 +110,13 @@ class TableLayout {
   schema::SchemaRef schema_;
   schema::PartitionSchema partitioning_;
 };
+
+// The slot of the tablet's root, from `first_slot` on. The number of slots if there is none.
+size_t FindSlot(const Table& table, TabletId tablet_id, size_t first_slot = 0) {
+  const TabletId root_id(table.children.GetLineage(tablet_id).root_tablet_id());
+  const auto root_ids = std::span(table.root_ids).subspan(first_slot);
+  return first_slot + (std::ranges::find(root_ids, root_id) - root_ids.begin());
+}
 
 ProblemCounts CountProblems(const PageInput& input, const Table& table) {
   if (input.planner == nullptr) return {};
@@ -208,7 +225,10 @@ Json ListTables(const PageInput& input, size_t page_size) {
   std::vector<std::tuple<int, std::string_view, TableId>> keys;
   for (const auto& [table_id, table] : input.context.catalog.tables()) {
     const std::string& name = GetShownInfo(table).name();
-    if (!ContainsIgnoringCase(name, search_text)) continue;
+    if (!ContainsIgnoringCase(name, search_text) ||
+        !IsTableShown(input.context.catalog, input.request, table)) {
+      continue;
+    }
     keys.emplace_back(-static_cast<int>(GetTableSeverity(input, table)), name, table_id);
   }
   const ListPage page(input.request, keys.size(), page_size);
@@ -232,6 +252,7 @@ Json BuildTable(const PageInput& input) {
   Json document = SummarizeTable(input, table);
   document.update(layout->DescribeSchema());
   document["history_retention_seconds"] = GetShownInfo(table).history_retention_ms() / 1000;
+  document["auto_split"] = GetShownInfo(table).auto_split();
   document["ranges"] = layout->DescribeRanges(GetShownInfo(table));
   if (const proto::RollingRanges& policy = GetShownInfo(table).rolling_ranges();
       policy.interval_ms() != 0) {
@@ -240,10 +261,13 @@ Json BuildTable(const PageInput& input) {
                                   {"ahead_count", policy.ahead_count()}};
   }
   document["activity"] = DescribeSurvey(input);
+  size_t slot = 0;
   document["tablets"] =
-      ListPage(input.request, table.tablet_ids.size()).DescribeItems([&](size_t slot) {
-        Json tablet = SummarizeTablet(input, table.tablet_ids[slot]);
-        tablet["partition"] = layout->DescribePartition(table, slot);
+      ListPage(input.request, table.tablet_ids.size()).DescribeItems([&](size_t index) {
+        const TabletId tablet_id = table.tablet_ids[index];
+        slot = FindSlot(table, tablet_id, slot);
+        Json tablet = SummarizeTablet(input, tablet_id);
+        tablet["partition"] = layout->DescribePartition(table, tablet_id, slot);
         return tablet;
       });
   return document;
@@ -264,10 +288,10 @@ Json BuildTablet(const PageInput& input) {
         {"scans_per_second", traffic.scans().requests_per_second()}};
   }
   const Table& table = input.context.catalog.GetTable(tablet->table_id);
-  const size_t slot = std::ranges::find(table.tablet_ids, tablet_id) - table.tablet_ids.begin();
+  const size_t slot = FindSlot(table, tablet_id);
   const std::optional<TableLayout> layout = TableLayout::Decode(table.info);
-  if (layout && slot < table.tablet_ids.size()) {
-    document["partition"] = layout->DescribePartition(table, slot);
+  if (layout && slot < table.root_ids.size()) {
+    document["partition"] = layout->DescribePartition(table, tablet_id, slot);
   }
   return document;
 }

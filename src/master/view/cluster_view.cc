@@ -41,6 +41,8 @@ const char* DescribeServerState(ServerState state) {
 void ClusterView::AdvanceTime(Duration elapsed) {
   running_time_ += std::min(elapsed, 2 * options_.tick_interval);
   for (auto& [server_id, server] : servers_) UpdateState(server);
+  absl::erase_if(tablet_loads_,
+                 [&](const auto& entry) { return entry.second.expiry_time <= running_time_; });
   has_link_failures_ = false;
   for (auto& [server_id, server] : servers_) {
     UpdateLinkFailures(server);
@@ -82,6 +84,7 @@ bool ClusterView::ApplyHeartbeat(const proto::HeartbeatRequest& request) {
   server.heartbeat_time = running_time_;
   server.degradation = request.degradation();
   if (request.has_disk()) UpdateDisk(server, request.disk());
+  UpdateLoads(server, request.load());
 
   if (!is_same_boot) server.report_state = ReportState::kMissing;
   if (request.is_full_report()) {
@@ -162,11 +165,42 @@ void ClusterView::UpdateAddress(ServerView& server, const proto::HeartbeatReques
 
 void ClusterView::UpdateDisk(ServerView& server, const proto::DiskStatus& disk) {
   if (!server.disk || MayAffectBalance(*server.disk, disk)) changes_.has_space_changed = true;
-  const bool was_low = server.IsLowOnSpace();
+  const auto previous_level = server.disk ? server.disk->level() : proto::DiskStatus::NORMAL;
   server.disk = disk;
-  if (server.IsLowOnSpace() == was_low) return;
+  if (disk.level() == previous_level) return;
   changes_.server_ids.insert(server.id);
   ++server_version_;
+}
+
+void ClusterView::UpdateLoads(ServerView& server, const proto::LoadReport& report) {
+  // A new leader lists the tablet after its next window of 1 s, which ends with a heartbeat.
+  const Duration lifetime = 1s + 2 * GetHeartbeatInterval();
+  server.load = static_cast<int64_t>(std::min<uint64_t>(report.server_load(), kMaxLoad));
+  server.data_bytes = report.data_bytes();
+  absl::btree_set<TabletId> inflated_ids;
+  for (const uint64_t tablet_id : report.inflated_tablet_ids()) inflated_ids.emplace(tablet_id);
+  changes_.has_space_changed |= !std::ranges::includes(inflated_ids, server.inflated_tablet_ids);
+  server.inflated_tablet_ids = std::move(inflated_ids);
+  server.unlisted_load = TabletLoad::FromProto(report.unlisted());
+  for (const proto::TabletLoad& message : report.tablets()) {
+    TabletLoad& load = tablet_loads_[TabletId(message.tablet_id())] =
+        TabletLoad::FromProto(message);
+    load.expiry_time = running_time_ + lifetime;
+  }
+}
+
+TabletLoad ClusterView::GetTabletLoad(TabletId tablet_id) const {
+  const auto entry = tablet_loads_.find(tablet_id);
+  return entry == tablet_loads_.end() ? TabletLoad() : entry->second;
+}
+
+void ClusterView::SetDataBytes(TabletId tablet_id, TabletLeader& leader, uint64_t byte_count) {
+  if (byte_count >= options_.split_bytes) {
+    large_tablet_ids_.insert(tablet_id);
+  } else if (leader.data_bytes >= options_.split_bytes) {
+    large_tablet_ids_.erase(tablet_id);
+  }
+  leader.data_bytes = byte_count;
 }
 
 void ClusterView::CountPendingChange(TabletId tablet_id, const Configuration& configuration) {
@@ -232,14 +266,14 @@ void ClusterView::ApplyReplicaStatus(ServerView& server, const proto::ReplicaSta
       changes_.inventory_server_ids.insert(server.id);
     }
   }
-  if (tablet == nullptr && catalog_.IsTabletDropped(tablet_id)) return;
+  if (tablet == nullptr && catalog_.IsTabletRetired(tablet_id)) return;
 
   if (!status.is_leader()) {
     ClearLeader(server, tablet_id);
   } else if (TabletLeader& leader = leaders_.FindOrInsert(tablet_id);
              Term(status.term()) >= leader.term) {
     leader.term = Term(status.term());
-    leader.data_bytes = status.data_bytes();
+    SetDataBytes(tablet_id, leader, status.data_bytes());
     SetLeader(tablet_id, leader, server.id);
     SetFailedVoter(tablet_id, ServerId(status.failed_voter_id()));
   }
@@ -290,6 +324,7 @@ void ClusterView::ForgetTablet(TabletId tablet_id) {
   failed_voter_ids_.erase(tablet_id);
   if (TabletLeader* leader = leaders_.Find(tablet_id)) {
     if (leader->server_id) --server_index_.at(leader->server_id)->leader_count;
+    SetDataBytes(tablet_id, *leader, 0);
     leaders_.Erase(tablet_id);
   }
   newer_configurations_.erase(tablet_id);
@@ -372,6 +407,10 @@ size_t ClusterView::CountServersAcceptingReplicas() const {
                                [](const auto& entry) { return entry.second.AcceptsReplicas(); });
 }
 
+size_t ClusterView::CountServersThatMayLead() const {
+  return std::ranges::count_if(servers_, [](const auto& entry) { return entry.second.MayLead(); });
+}
+
 bool ClusterView::HasSeveralHosts() const {
   const std::string* first_host = nullptr;
   for (const auto& [server_id, server] : servers_) {
@@ -444,6 +483,14 @@ bool ClusterView::IsTabletStable(TabletId tablet_id, const Configuration& config
          });
 }
 
+bool ClusterView::IsTabletInflated(TabletId tablet_id) const {
+  const auto& members = catalog_.tablets().Find(tablet_id)->configuration.members;
+  return std::ranges::any_of(members, [&](const Member& member) {
+    const ServerView* server = FindServer(member.id.server_id);
+    return server != nullptr && server->inflated_tablet_ids.contains(tablet_id);
+  });
+}
+
 void ClusterView::OnTabletChanged(TabletId tablet_id, const Configuration& old_configuration,
                                   const Configuration* new_configuration) {
   for (const Member& member : old_configuration.members) {
@@ -500,6 +547,12 @@ void ClusterView::OnTabletsCreated(TabletId first_id) {
   changes_.has_placement_changed = true;
 }
 
+void ClusterView::OnSplitsForgotten() {
+  for (const auto& [server_id, server] : servers_) {
+    if (!server.unlisted_ids.empty()) changes_.inventory_server_ids.insert(server_id);
+  }
+}
+
 void ClusterView::OnCatalogRestored() {
   for (auto& [server_id, server] : servers_) server.needs_inventory_check = true;
   for (const auto& [server_id, record] : catalog_.servers()) OnServerRecordChanged(server_id);
@@ -511,12 +564,12 @@ void ClusterView::OnCatalogRestored() {
 
   std::vector<TabletId> dropped_ids;
   leaders_.VisitAll([&](TabletId tablet_id, const TabletLeader&) {
-    if (catalog_.IsTabletDropped(tablet_id)) dropped_ids.push_back(tablet_id);
+    if (catalog_.IsTabletRetired(tablet_id)) dropped_ids.push_back(tablet_id);
   });
   for (const TabletId tablet_id : dropped_ids) ForgetTablet(tablet_id);
   absl::erase_if(newer_configurations_, [&](const auto& entry) {
     const Tablet* tablet = catalog_.tablets().Find(entry.first);
-    return tablet == nullptr ? catalog_.IsTabletDropped(entry.first)
+    return tablet == nullptr ? catalog_.IsTabletRetired(entry.first)
                              : entry.second.index <= tablet->configuration.index;
   });
 }

@@ -13,6 +13,7 @@
 #include "master/catalog/catalog.h"
 #include "master/master_options.h"
 #include "master/view/leadership_backoff.h"
+#include "master/view/tablet_loads.h"
 #include "proto/master.pb.h"
 #include "proto/replication.pb.h"
 
@@ -43,6 +44,13 @@ struct ServerView {
   bool IsDegraded() const { return IsLive() && degradation.reason() != proto::Degradation::NONE; }
   bool IsLowOnSpace() const { return disk && disk->level() != proto::DiskStatus::NORMAL; }
   bool AcceptsReplicas() const { return IsInService() && !IsLowOnSpace(); }
+  bool IsFull() const { return disk && disk->level() == proto::DiskStatus::FULL; }
+  // A leader stores no more than a follower, so a low disk is no reason to overload the peers.
+  bool MayLead() const { return IsInService() && !IsFull(); }
+  // The repair planner moves leaderships off a server with a cut link.
+  bool MayGainLeaderships(Duration now) const {
+    return link_failures.empty() && leadership_backoff.HasEnded(now);
+  }
 
   ServerId id;
   std::string address;
@@ -75,6 +83,11 @@ struct ServerView {
   uint64_t directory_counter = 0;
   bool has_moved = false;  // Other servers may know an earlier address.
 
+  int64_t load = 0;          // Of all replicas, as it has measured it.
+  uint64_t data_bytes = 0;   // Likewise.
+  TabletLoad unlisted_load;  // Of the tablets that it leads, without ClusterView::tablet_loads().
+  absl::btree_set<TabletId> inflated_tablet_ids;  // See LoadReport.
+
   std::optional<proto::DiskStatus> disk;
   // The sizes of the replicas that the catalog's pending changes add and remove.
   uint64_t incoming_bytes = 0;
@@ -105,7 +118,7 @@ struct ClusterChanges {
       server_ids;  // With a new state, mode, address, location or space level.
   absl::btree_set<ServerId> inventory_server_ids;  // Which may hold a replica to delete.
   bool has_server_changed = false;                 // In more than its space level.
-  bool has_space_changed = false;                  // A server's space level or utilization.
+  bool has_space_changed = false;      // A server's space level, utilization or inflated tablets.
   bool has_placement_changed = false;  // A tablet was created or removed, or has other members.
 };
 
@@ -157,6 +170,7 @@ class ClusterView final : public CatalogObserver {
   bool IsServerListed(const ServerView& server) const;
   bool HasUnknownServer() const { return unknown_server_count_ != 0; }
   size_t CountServersAcceptingReplicas() const;
+  size_t CountServersThatMayLead() const;
 
   // Servers on one host share no tablet, unless the cluster has no other host.
   bool HasSeveralHosts() const;
@@ -169,6 +183,11 @@ class ClusterView final : public CatalogObserver {
   TabletLeader GetLeader(TabletId tablet_id) const;
   ServerId FindLiveLeader(TabletId tablet_id) const;  // Zero if there is none.
 
+  const TabletLoads& tablet_loads() const { return tablet_loads_; }
+  TabletLoad GetTabletLoad(TabletId tablet_id) const;  // Zero for a tablet that is not listed.
+  // Those with MasterOptions::split_bytes or more.
+  const absl::btree_set<TabletId>& large_tablet_ids() const { return large_tablet_ids_; }
+
   // The server of a voter whose copy keeps failing, according to the last leader. Usually zero.
   ServerId FindFailedVoter(TabletId tablet_id) const;
 
@@ -178,6 +197,9 @@ class ClusterView final : public CatalogObserver {
   // Whether the tablet has a live leader, only live members, and no change that is pending or that
   // the catalog has yet to show.
   bool IsTabletStable(TabletId tablet_id, const Configuration& configuration) const;
+
+  // Whether a copy of the tablet could be far larger than it will soon be. See LoadReport.
+  bool IsTabletInflated(TabletId tablet_id) const;
 
   bool HasLearners() const { return !counted_changes_.empty(); }
 
@@ -206,6 +228,7 @@ class ClusterView final : public CatalogObserver {
                        const Configuration* new_configuration) override;
   void OnServerRecordChanged(ServerId server_id) override;
   void OnTabletsCreated(TabletId first_id) override;
+  void OnSplitsForgotten() override;
   void OnCatalogRestored() override;
 
  private:
@@ -223,6 +246,8 @@ class ClusterView final : public CatalogObserver {
   void AddToDirectory(ServerView& server);
   void UpdateAddress(ServerView& server, const proto::HeartbeatRequest& request);
   void UpdateDisk(ServerView& server, const proto::DiskStatus& disk);
+  void UpdateLoads(ServerView& server, const proto::LoadReport& report);
+  void SetDataBytes(TabletId tablet_id, TabletLeader& leader, uint64_t byte_count);
   void UpdateCorruptTablets(ServerView& server);
   void UpdateLinkFailures(ServerView& server);
   void CountPendingChange(TabletId tablet_id, const Configuration& configuration);
@@ -251,6 +276,8 @@ class ClusterView final : public CatalogObserver {
   absl::btree_map<uint64_t, DirectoryEntry> directory_;
   uint64_t directory_counter_ = 0;
   TabletMap<TabletLeader> leaders_;
+  TabletLoads tablet_loads_;
+  absl::btree_set<TabletId> large_tablet_ids_;
   absl::flat_hash_map<TabletId, ServerId> failed_voter_ids_;
   absl::btree_map<TabletId, CountedChange> counted_changes_;
   absl::btree_map<TabletId, Configuration> newer_configurations_;

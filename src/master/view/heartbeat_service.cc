@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/host_name.h"
 #include "base/machine_values.h"
+#include "master/access/policy_publisher.h"
 #include "runtime/scheduler.h"
 
 namespace nyala::master {
@@ -153,7 +154,19 @@ absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
   }
   AddDirectoryChanges(server_id, request.directory_version(), response);
   AddSuspectServers(response);
+  AddAccessPolicy(request.access_policy_version(), response);
   return response;
+}
+
+void HeartbeatService::AddAccessPolicy(Timestamp known_version,
+                                       proto::HeartbeatResponse& response) {
+  const replication::Replica* replica = context_.FindCatalogReplica();
+  response.set_is_from_leader(replica != nullptr && replica->IsReadyLeader());
+  const Timestamp version = context_.catalog.access_policy().version();
+  if (version <= known_version) return;
+  if (access_policy_.version() != version)
+    access_policy_ = BuildTabletServerPolicy(context_.catalog);
+  *response.mutable_access_policy() = access_policy_;
 }
 
 // The count is made once per heartbeat interval, or when a server has registered.

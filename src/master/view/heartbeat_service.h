@@ -32,11 +32,13 @@ class HeartbeatService {
   bool HasClusterStayedHealthy(const ServerView& server) const;
   void AddLeavingServers(const proto::DirectoryVersion& known_version,
                          proto::HeartbeatResponse& response) const;
+  void AddAccessPolicy(Timestamp known_version, proto::HeartbeatResponse& response);
   void AddSuspectServers(proto::HeartbeatResponse& response);
   void AddDirectoryChanges(ServerId recipient_id, const proto::DirectoryVersion& known_version,
                            proto::HeartbeatResponse& response) const;
 
   MasterContext& context_;
+  proto::AccessPolicy access_policy_;  // As last sent.
   AddressArbiter address_arbiter_{context_};
   // After a start of this master, all servers have a full report for it.
   ReportCredit credit_{context_.options.GetTabletsPerCatalogCommand()};

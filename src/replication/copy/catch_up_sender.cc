@@ -1,6 +1,7 @@
 #include "replication/copy/catch_up_sender.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "replication/log/log_record.h"
 #include "replication/log/shared_log.h"
@@ -17,6 +18,8 @@ constexpr uint64_t kMaxRoundBytes = 2 * kMiB;
 constexpr Duration kReorderingInterval = 50ms;
 // A learner that stalls holds writes back for no longer than this.
 constexpr Duration kThrottleTimeout = 200ms;
+// Shared among all tablets, slow reads of the log might gain on none of them.
+constexpr Duration kMaxTurnDuration = 2s;
 constexpr LogIndex kSampledEntryCount = 64;
 
 }  // namespace
@@ -31,7 +34,12 @@ CatchUpSender::CatchUpSender(ReplicaSet& replicas)
 }
 
 void CatchUpSender::AddTablet(ServerId server_id, TabletId tablet_id) {
-  queues_[server_id].tablet_ids.push_back(tablet_id);
+  PeerQueue& queue = queues_[server_id];
+  if (tablet_id == queue.unfinished_tablet_id && environment_.GetTime() < queue.turn_end_time) {
+    queue.tablet_ids.push_front(tablet_id);
+  } else {
+    queue.tablet_ids.push_back(tablet_id);
+  }
   Resume(server_id);
 }
 
@@ -112,9 +120,11 @@ void CatchUpSender::StartRound(ServerId server_id) {
     }
   }
   if (locations.empty()) {
+    queue.unfinished_tablet_id = {};
     FinishRound(server_id, std::move(batches), {});
     return;
   }
+  PrepareForLogRead(queue, batches);
 
   // Entries that are still in memory only waited for the window, and writes may wait for them.
   if (is_paced) queue.next_round_time = scheduler.ReserveBytes(PacedResource::kPeerLinks, bytes);
@@ -131,6 +141,24 @@ void CatchUpSender::StartRound(ServerId server_id) {
           environment_.runtime.process.Terminate(records.status());
         }
       });
+}
+
+// What a tablet applies during the read would otherwise need another one, and so on.
+void CatchUpSender::PrepareForLogRead(PeerQueue& queue, std::vector<Batch>& batches) {
+  const TabletId previous_id = std::exchange(queue.unfinished_tablet_id, {});
+  for (Batch& batch : batches) {
+    if (batch.entries.empty()) continue;
+    raft::Group& group = replicas_.FindReplica(batch.tablet_id)->GetGroupForInput();
+    if (batch.first_index + batch.entries.size() > group.applied_index()) {
+      batch.first_retained_index = group.applied_index() + 1;
+      group.RetainPayloads(environment_.options.peer_window_bytes);
+      continue;
+    }
+    queue.unfinished_tablet_id = batch.tablet_id;
+    if (batch.tablet_id != previous_id) {
+      queue.turn_end_time = environment_.GetTime() + kMaxTurnDuration;
+    }
+  }
 }
 
 // The replicas' state is intact in memory, so checkpoints can replace the damaged records.
@@ -165,6 +193,9 @@ void CatchUpSender::FinishRound(ServerId server_id, std::vector<Batch> batches,
         ThrottleWrites(server_id, *replica, batch.first_index + batch.entries.size() - 1);
       }
     }
+    if (replica != nullptr && batch.first_retained_index != 0) {
+      replica->GetGroupForInput().ReleasePayloads(batch.first_retained_index);
+    }
   }
   queues_.at(server_id).is_busy = false;
   Resume(server_id);
@@ -196,7 +227,13 @@ void CatchUpSender::OnCopyProgress(ServerId /*sender_id*/, const proto::CopyProg
     sampled_bytes += entry.stored_size;
   }
   if (sampled_bytes == 0) return;
-  const double entry_count = static_cast<double>(progress.byte_count() * sampled_count) /
+  // The next copy would be at most half as large. Compactions may replace every extent meanwhile,
+  // so the writes during a copy of the whole tablet must also fit in the log.
+  const double log_bytes_per_copied_byte =
+      std::min(0.5, static_cast<double>(environment_.options.max_log_bytes) /
+                        static_cast<double>(replica->GetStateMachine().GetDataBytes() + 1));
+  const double entry_count = log_bytes_per_copied_byte *
+                             static_cast<double>(progress.byte_count() * sampled_count) /
                              static_cast<double>(sampled_bytes);
   const MonotonicTime now = environment_.GetTime();
   environment_.runtime.metrics.CountEvent("copy_throttled_chunks_total");

@@ -35,6 +35,9 @@ class CatchUpSender {
     bool is_busy = false;  // A round is scheduled, or is reading.
     MonotonicTime next_round_time;
     MonotonicTime next_reordering_time;
+    // The last round had no room for this tablet's whole backlog. It stays first until that time.
+    TabletId unfinished_tablet_id;
+    MonotonicTime turn_end_time;
   };
 
   struct Batch {
@@ -42,11 +45,13 @@ class CatchUpSender {
     Term term;
     LogIndex first_index = 0;
     std::vector<raft::Entry> entries;
+    LogIndex first_retained_index = 0;  // Zero unless the group retains payloads for this round.
   };
 
   bool IsNeededForQuorum(ServerId server_id, TabletId tablet_id) const;
   bool PrioritizeQuorums(ServerId server_id, PeerQueue& queue);
   void StartRound(ServerId server_id);
+  void PrepareForLogRead(PeerQueue& queue, std::vector<Batch>& batches);
   void AbandonRound(ServerId server_id, std::vector<Batch> batches, const absl::Status& cause);
   void ThrottleWrites(ServerId server_id, HostedReplica& replica, LogIndex sent_index);
   void OnCopyProgress(ServerId sender_id, const proto::CopyProgress& progress);

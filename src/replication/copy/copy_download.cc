@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
+#include <utility>
 
-#include "base/check.h"
 #include "replication/log/server_state.h"
 #include "replication/transport/peer_transport.h"
-#include "runtime/scheduler.h"
 
 namespace nyala::replication {
 namespace {
@@ -18,6 +18,11 @@ constexpr uint64_t kMaxWindowChunkCount = 8;
 // While a fetch takes longer, fewer are in progress, so that none times out on a slow link.
 constexpr Duration kSlowFetchDuration = 500ms;
 constexpr uint64_t kMinWindowChunkCount = 2;
+// The source forgets a copy after 10 s without a fetch.
+constexpr Duration kMaxFetchRetryDuration = 8s;
+constexpr Duration kFetchRetryDelay = 100ms;
+// In units of `max_bytes_per_copy`. An interruption loses the last file, and each costs two syncs.
+constexpr uint64_t kMinFileSizeFactor = 4;
 
 // Fetches overlap with each other and with one write. Their callbacks keep the download alive.
 class Download : public std::enable_shared_from_this<Download> {
@@ -39,7 +44,8 @@ class Download : public std::enable_shared_from_this<Download> {
                                  1, environment_.options.copy_chunk_bytes)),
         callbacks_(std::move(callbacks)) {}
 
-  void Begin(const proto::BeginCopyRequest& request, HeldExtents held_extents) {
+  void Begin(proto::BeginCopyRequest request, HeldExtents held_extents) {
+    request.set_accepts_streamed_states(true);
     held_extents_ = std::move(held_extents);
     environment_.rpc_client.Call<proto::BeginCopyResponse>(
         call_options_, proto::METHOD_BEGIN_COPY, request, {},
@@ -54,35 +60,29 @@ class Download : public std::enable_shared_from_this<Download> {
                              : reply.status());
       return;
     }
-    manifest_ = std::move(reply->message);
-    callbacks_.on_postponed(std::vector<TabletId>(manifest_.postponed_tablet_ids().begin(),
-                                                  manifest_.postponed_tablet_ids().end()));
-    for (const uint64_t id : manifest_.damaged_tablet_ids()) damaged_tablet_ids_.emplace(id);
-    for (const proto::Checkpoint& checkpoint : manifest_.checkpoints()) {
-      const uint64_t start_offset = total_bytes_;
-      for (const proto::Checkpoint::Extent& extent : checkpoint.extents()) {
-        if (held_extents_.contains({checkpoint.tablet_id(), extent.checksum()})) continue;
-        if (damaged_tablet_ids_.contains(TabletId(checkpoint.tablet_id()))) {
-          original_checksums_[extent_sizes_.size()] = extent.checksum();
-        }
-        extent_sizes_.push_back(extent.size());
-        total_bytes_ += extent.size();
-      }
-      if (total_bytes_ - start_offset > environment_.options.max_bytes_per_copy) {
-        large_tablet_id_ = TabletId(checkpoint.tablet_id());
-      }
+    proto::BeginCopyResponse& manifest = reply->message;
+    copy_id_ = manifest.copy_id();
+    callbacks_.on_postponed(std::vector<TabletId>(manifest.postponed_tablet_ids().begin(),
+                                                  manifest.postponed_tablet_ids().end()));
+    for (const proto::ServerAddress& address : manifest.addresses()) {
+      transport_.SetAddressIfUnknown(address);
     }
+    const uint64_t max_bytes = environment_.options.max_bytes_per_copy;
+    assembler_.emplace(extent_store_, std::move(manifest), std::exchange(held_extents_, {}),
+                       kMinFileSizeFactor * max_bytes);
+    for (const auto& [tablet_id, byte_count] : assembler_->bytes_by_tablet()) {
+      if (byte_count > max_bytes) large_tablet_id_ = tablet_id;
+    }
+    total_bytes_ = assembler_->total_bytes();
     budget_.unwritten_bytes += total_bytes_;
-    if (extent_sizes_.empty()) {
-      Finish(std::vector<storage::ExtentRef>());
-      return;
+    if (total_bytes_ == 0) {
+      fetched_chunks_.emplace(0, SharedBuffer());
+      WriteNextChunk();
+    } else if (status_ = CheckDiskSpace(); status_.ok()) {
+      ScheduleFetch();
+    } else {
+      Finish();
     }
-    if (const absl::Status status = CheckDiskSpace(); !status.ok()) {
-      Finish(status);
-      return;
-    }
-    writer_ = extent_store_.CreateFileWriter();
-    OnChunkWritten(0, WriteChunk({}));
   }
 
   // A download that cannot end would fill the disk, which stops all tablets of the server.
@@ -107,31 +107,51 @@ class Download : public std::enable_shared_from_this<Download> {
     const uint64_t size = std::min(chunk_bytes_, total_bytes_ - requested_bytes_);
     environment_.runtime.executor.ScheduleTimer(
         budget_.rate_limiter.Reserve(size, environment_.GetTime()),
-        std::bind_front(&Download::FetchChunk, shared_from_this(), size));
+        std::bind_front(&Download::FetchNextChunk, shared_from_this(), size));
   }
 
-  void FetchChunk(uint64_t size) {
-    if (!callbacks_.on_done) return;
+  void FetchNextChunk(uint64_t size) {
+    if (!status_.ok()) return;
     is_fetch_scheduled_ = false;
-    proto::FetchCopyRequest request;
-    request.set_copy_id(manifest_.copy_id());
-    request.set_offset(requested_bytes_);
-    request.set_size(size);
-    environment_.rpc_client.Call<proto::FetchCopyResponse>(
-        call_options_, proto::METHOD_FETCH_COPY, request, {},
-        std::bind_front(&Download::OnChunkFetched, shared_from_this(), requested_bytes_, size,
-                        environment_.GetTime()));
+    FetchChunk(requested_bytes_, size);
     requested_bytes_ += size;
     ScheduleFetch();
   }
 
+  void FetchChunk(uint64_t offset, uint64_t size) {
+    if (!status_.ok()) return;
+    proto::FetchCopyRequest request;
+    request.set_copy_id(copy_id_);
+    request.set_offset(offset);
+    request.set_size(size);
+    environment_.rpc_client.Call<proto::FetchCopyResponse>(
+        call_options_, proto::METHOD_FETCH_COPY, request, {},
+        std::bind_front(&Download::OnChunkFetched, shared_from_this(), offset, size,
+                        environment_.GetTime()));
+  }
+
+  // A new copy would lose the unfinished extent, which may take as long as all others.
+  bool ShouldRetryFetch(const absl::Status& status) const {
+    return absl::IsUnavailable(status) && !rpc::WasConnectionRefused(status) && large_tablet_id_ &&
+           environment_.GetTime() - last_chunk_time_ <
+               std::min(last_chunk_time_ - start_time_, kMaxFetchRetryDuration);
+  }
+
   void OnChunkFetched(uint64_t offset, uint64_t size, MonotonicTime request_time,
                       absl::StatusOr<rpc::Reply<proto::FetchCopyResponse>> reply) {
-    if (!callbacks_.on_done) return;
-    if (!reply.ok() || reply->attachment.size() != size) {
-      Finish(reply.ok() ? absl::InternalError("a chunk has the wrong size") : reply.status());
+    if (!status_.ok()) return;
+    if (ShouldRetryFetch(reply.status())) {
+      environment_.runtime.executor.ScheduleTimer(
+          environment_.GetTime() + kFetchRetryDelay,
+          std::bind_front(&Download::FetchChunk, shared_from_this(), offset, size));
       return;
     }
+    if (!reply.ok() || reply->attachment.size() != size) {
+      status_ = reply.ok() ? absl::InternalError("a chunk has the wrong size") : reply.status();
+      if (!is_writing_) Finish();
+      return;
+    }
+    last_chunk_time_ = environment_.GetTime();
     environment_.runtime.metrics.GetMetric("copy_bytes_received_total")
         .Add(static_cast<int64_t>(size));
     if (large_tablet_id_) {
@@ -149,91 +169,43 @@ class Download : public std::enable_shared_from_this<Download> {
     if (!entry) return;
     is_writing_ = true;
     const uint64_t end_offset = written_bytes_ + entry.mapped().size();
-    ComputeOnWorker(
-        environment_.runtime.scheduler, SchedulingGroup::kRepair,
-        [this, chunk = std::move(entry.mapped())] { return WriteChunk(chunk.view()); },
+    budget_.workers.RunChunk(
+        [this, chunk = std::move(entry.mapped())] { return assembler_->WriteChunk(chunk.view()); },
         std::bind_front(&Download::OnChunkWritten, shared_from_this(), end_offset));
   }
 
   void OnChunkWritten(uint64_t end_offset, const absl::Status& status) {
-    if (!callbacks_.on_done) return;
     is_writing_ = false;
     budget_.unwritten_bytes -= end_offset - written_bytes_;
     written_bytes_ = end_offset;
-    if (!status.ok()) {
-      Finish(status);
-    } else if (written_bytes_ == total_bytes_) {
-      ComputeOnWorker(
-          environment_.runtime.scheduler, SchedulingGroup::kRepair,
-          [this] { return writer_->Finish(); },
-          std::bind_front(&Download::Finish, shared_from_this()));
-    } else {
-      WriteNextChunk();
-      ScheduleFetch();
-    }
+    status_.Update(status);
+    if (!status_.ok() || written_bytes_ == total_bytes_) return Finish();
+    WriteNextChunk();
+    ScheduleFetch();
   }
 
-  // Blocks, unless `chunk` is empty.
-  absl::Status WriteChunk(std::string_view chunk) {
-    for (; extent_index_ < extent_sizes_.size(); ++extent_index_) {
-      uint64_t& missing_bytes = extent_sizes_[extent_index_];
-      const std::string_view part = chunk.substr(0, missing_bytes);
-      if (!part.empty()) NYALA_RETURN_IF_ERROR(writer_->Append(part));
-      chunk.remove_prefix(part.size());
-      missing_bytes -= part.size();
-      if (missing_bytes > 0) break;
-      if (const auto checksum = original_checksums_.find(extent_index_);
-          checksum != original_checksums_.end()) {
-        writer_->EndDamagedExtent(checksum->second);
-      } else {
-        writer_->EndExtent();
-      }
-    }
-    return absl::OkStatus();
-  }
-
-  void Finish(const absl::StatusOr<std::vector<storage::ExtentRef>>& extents) {
+  // No write is in progress.
+  void Finish() {
     budget_.unwritten_bytes -= total_bytes_ - written_bytes_;
     proto::EndCopyRequest end_request;
-    end_request.set_copy_id(manifest_.copy_id());
-    absl::StatusOr<DownloadedCopy> result =
-        extents.ok() ? absl::StatusOr<DownloadedCopy>(VerifyCheckpoints(*extents, end_request))
-                     : extents.status();
+    end_request.set_copy_id(copy_id_);
+    absl::StatusOr<DownloadedCopy> result;
+    if (status_.ok()) {
+      result = assembler_->TakeCopy();
+      for (const TabletId tablet_id : result->corrupt_tablet_ids) {
+        environment_.runtime.metrics.CountEvent("copy_checksum_failures_total");
+        end_request.add_corrupt_tablet_ids(tablet_id.value());
+      }
+    } else {
+      result = status_;
+      if (IsResumable(status_)) {
+        callbacks_.on_interrupted({assembler_->ListIntactExtents(), start_time_, last_chunk_time_});
+      }
+    }
+    assembler_.reset();
     environment_.rpc_client.Call<proto::EndCopyResponse>(
         call_options_, proto::METHOD_END_COPY, end_request, {}, [](const auto& /*reply*/) {});
-    for (const proto::ServerAddress& address : manifest_.addresses()) {
-      transport_.SetAddressIfUnknown(address);
-    }
-    std::exchange(callbacks_.on_done, nullptr)(std::move(result));
-  }
-
-  // Compares the checksums of what was written here with those from when the source wrote it.
-  DownloadedCopy VerifyCheckpoints(const std::vector<storage::ExtentRef>& extents,
-                                   proto::EndCopyRequest& end_request) {
-    DownloadedCopy copy{.shared_state = std::move(*manifest_.mutable_shared_state()),
-                        .damaged_tablet_ids = damaged_tablet_ids_};
-    for (std::string& bytes : *manifest_.mutable_common_states()) {
-      copy.common_states.push_back(std::make_shared<const CommonState>(std::move(bytes)));
-    }
-    auto extent = extents.begin();
-    for (proto::Checkpoint& record : *manifest_.mutable_checkpoints()) {
-      StoredCheckpoint checkpoint{.record = std::move(record)};
-      bool is_intact = true;
-      for (const proto::Checkpoint::Extent& expected : checkpoint.record.extents()) {
-        const auto held = held_extents_.find({checkpoint.record.tablet_id(), expected.checksum()});
-        const storage::ExtentLocation& location =
-            checkpoint.extents.emplace_back(held != held_extents_.end() ? held->second : *extent++)
-                ->location();
-        is_intact &= location.checksum == expected.checksum() && location.size == expected.size();
-      }
-      if (is_intact) {
-        copy.checkpoints.push_back(std::move(checkpoint));
-      } else {
-        environment_.runtime.metrics.CountEvent("copy_checksum_failures_total");
-        end_request.add_corrupt_tablet_ids(checkpoint.record.tablet_id());
-      }
-    }
-    return copy;
+    callbacks_.on_done(std::move(result));
   }
 
   HostEnvironment& environment_;
@@ -242,15 +214,14 @@ class Download : public std::enable_shared_from_this<Download> {
   DownloadBudget& budget_;
   const rpc::CallOptions call_options_;
   const uint64_t chunk_bytes_;
-  DownloadCallbacks callbacks_;  // `on_done` is null once the download has finished.
-  HeldExtents held_extents_;
-  proto::BeginCopyResponse manifest_;
-  std::unique_ptr<storage::ExtentFileWriter> writer_;
-  std::vector<uint64_t> extent_sizes_;  // What is still to be written of each.
-  size_t extent_index_ = 0;
-  std::set<TabletId> damaged_tablet_ids_;
-  std::map<size_t, uint64_t> original_checksums_;  // Of their extents, by index.
+  DownloadCallbacks callbacks_;
+  HeldExtents held_extents_;  // Until the manifest arrives.
+  uint64_t copy_id_ = 0;
+  std::optional<CopyAssembler> assembler_;  // Belongs to the worker while `is_writing_`.
+  absl::Status status_;                     // The first error.
   TabletId large_tablet_id_;
+  const MonotonicTime start_time_ = environment_.GetTime();
+  MonotonicTime last_chunk_time_ = start_time_;
   uint64_t window_chunk_count_ = kMinWindowChunkCount;
   uint64_t total_bytes_ = 0;
   uint64_t requested_bytes_ = 0;
@@ -261,6 +232,10 @@ class Download : public std::enable_shared_from_this<Download> {
 };
 
 }  // namespace
+
+bool IsResumable(const absl::Status& status) {
+  return !absl::IsDataLoss(status) && !absl::IsResourceExhausted(status);
+}
 
 void DownloadCopy(const ReplicaDependencies& dependencies, storage::ExtentStore& extent_store,
                   DownloadBudget& budget, ServerId source_id,

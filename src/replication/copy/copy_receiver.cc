@@ -45,7 +45,7 @@ CopyReceiver::CopyReceiver(ReplicaSet& replicas, storage::ExtentStore& extent_st
       server_state_(replicas.dependencies().server_state),
       replicas_(replicas),
       extent_store_(extent_store),
-      download_budget_{ByteRateLimiter(environment_.options.copy_bytes_per_second)},
+      download_budget_(environment_),
       start_timer_(environment_.runtime.executor) {}
 
 CopyReceiver::Request& CopyReceiver::GetRequest(TabletId tablet_id, LogIndex added_index) {
@@ -91,6 +91,7 @@ bool CopyReceiver::IsNeeded(TabletId tablet_id, const Request& request) const {
 
 // The source whose turn it is comes first.
 std::vector<ServerId> CopyReceiver::ListSources(TabletId tablet_id, const Request& request) const {
+  if (environment_.GetTime() < request.resumption.deadline) return {request.resumption.source_id};
   std::vector<ServerId> source_ids;
   if (request.order) {
     source_ids = {request.order->details.preferred_source_id, request.order->leader.id.server_id};
@@ -149,6 +150,7 @@ std::map<ServerId, std::deque<TabletId>> CopyReceiver::ListDueTabletsBySource() 
           alternatives.emplace_back(source_ids[1], tablet_id);
         }
       } else {
+        request.resumption = {};
         RetryLater(tablet_id, request, true);
       }
     }
@@ -203,14 +205,11 @@ void CopyReceiver::StartDownload(ServerId source_id, std::vector<TabletId> table
     if (HostedReplica* replica = FindReplica(tablet_id, request)) {
       replica->SetApplyPaused(replica->is_corrupt() && !replica->group().is_leader());
       minimum_index = std::max(minimum_index, replica->group().applied_index());
-      // So each copy of a tablet that outruns the log is shorter than the one before.
-      for (const storage::ExtentRef& extent : replica->recovery().extents) {
-        if (replica->is_corrupt()) break;
-        tablet.add_held_extent_checksums(extent->location().checksum);
-        held_extents[{tablet_id.value(), extent->location().checksum}] = extent;
-      }
     }
-    request.reuses_extents = !tablet.held_extent_checksums().empty();
+    for (auto& [key, extent] : ListHeldExtents(tablet_id, request)) {
+      tablet.add_held_extent_checksums(key.second);
+      held_extents[key] = std::move(extent);
+    }
     tablet.set_tablet_id(tablet_id.value());
     tablet.set_minimum_index(minimum_index);
     if (request.first_failure_time) tablet.set_learner_added_index(request.added_index);
@@ -230,12 +229,62 @@ void CopyReceiver::StartDownload(ServerId source_id, std::vector<TabletId> table
       ScheduleStart(environment_.GetTime());
     }
   };
-  const auto on_done = [this, source_id, copied_ids](absl::StatusOr<DownloadedCopy> copy) {
+  const uint64_t number = started_download_count_++;
+  running_downloads_.insert(number);
+  const auto on_done = [this, source_id, copied_ids, number](absl::StatusOr<DownloadedCopy> copy) {
+    running_downloads_.erase(number);
     OnDownloaded(source_id, *copied_ids, std::move(copy));
   };
   DownloadCopy(replicas_.dependencies(), extent_store_, download_budget_, source_id, begin_request,
                std::move(held_extents),
-               {on_postponed, std::bind_front(&CopyReceiver::ReportProgress, this), on_done});
+               {on_postponed, std::bind_front(&CopyReceiver::ReportProgress, this),
+                std::bind_front(&CopyReceiver::KeepExtents, this, source_id), on_done});
+}
+
+// Those of the local replica make each copy of a tablet that outruns the log shorter than the last.
+HeldExtents CopyReceiver::ListHeldExtents(TabletId tablet_id, Request& request) {
+  HeldExtents held_extents;
+  const auto add_extents = [&](const std::vector<storage::ExtentRef>& extents) {
+    for (const storage::ExtentRef& extent : extents) {
+      // The checksum of a derived extent does not identify it.
+      if (extent->location().IsDerived()) continue;
+      held_extents[{tablet_id.value(), extent->location().checksum}] = extent;
+    }
+  };
+  if (HostedReplica* replica = FindReplica(tablet_id, request)) {
+    if (!replica->is_corrupt()) {
+      add_extents(replica->recovery().extents);
+      request.reuses_extents |= !held_extents.empty();
+    } else if (std::exchange(request.reuses_extents, false)) {
+      request.resumption = {};
+    }
+  }
+  add_extents(request.resumption.extents);
+  return held_extents;
+}
+
+// Another source would have to send everything again. So the request waits for this one as long as
+// that would take, but not until the leader gives up the learner.
+void CopyReceiver::KeepExtents(ServerId source_id, InterruptedDownload download) {
+  for (auto& [tablet_id, tablet_extents] : download.extents) {
+    const auto entry = requests_.find(tablet_id);
+    if (entry == requests_.end()) continue;
+    Request& request = entry->second;
+    Resumption& resumption = request.resumption;
+    const bool has_progressed = std::ranges::any_of(tablet_extents, [&](const auto& extent) {
+      return std::ranges::find(resumption.extents, extent) == resumption.extents.end();
+    });
+    resumption.extents = std::move(tablet_extents);
+    if (!has_progressed) continue;
+    if (std::exchange(resumption.source_id, source_id) != source_id) {
+      resumption.download_duration = {};
+    }
+    resumption.download_duration += download.last_chunk_time - download.start_time;
+    resumption.deadline =
+        download.last_chunk_time +
+        std::min(resumption.download_duration, environment_.options.group.learner_timeout / 2);
+    request.first_failure_time.reset();
+  }
 }
 
 // If an earlier copy ended too late for the log, the leader keeps the writes slower than this one.
@@ -283,6 +332,7 @@ void CopyReceiver::OnDownloaded(ServerId source_id, const std::vector<TabletId>&
     request.is_running = false;
     if (HostedReplica* replica = FindReplica(tablet_id, request)) replica->SetApplyPaused(false);
     if (!status.ok()) {
+      if (!IsResumable(status)) request.resumption = {};
       RetryLater(tablet_id, request, !absl::IsAborted(status),
                  absl::IsResourceExhausted(status)
                      ? environment_.runtime.random.AddJitter(kDiskSpaceRetryDelay)

@@ -25,6 +25,12 @@ class CopyReceiver {
   // Replaces the state of a corrupt replica with that of any other member.
   void RequestRestoration(const HostedReplica& replica);
 
+  // See DataEraser. The second is started_download_count() if no download is running.
+  uint64_t started_download_count() const { return started_download_count_; }
+  uint64_t GetOldestRunningDownload() const {
+    return running_downloads_.empty() ? started_download_count_ : *running_downloads_.begin();
+  }
+
  private:
   struct Leader {
     raft::ReplicaId id;
@@ -37,6 +43,15 @@ class CopyReceiver {
     MonotonicTime arrival_time;
   };
 
+  // What interrupted downloads have left. Replicas flush at different times, so only the same
+  // source has the same extents.
+  struct Resumption {
+    std::vector<storage::ExtentRef> extents;
+    ServerId source_id;
+    Duration download_duration;
+    MonotonicTime deadline;  // Until then, no other source is asked.
+  };
+
   struct Request {
     LogIndex added_index = 0;
     std::optional<Order> order;
@@ -44,7 +59,8 @@ class CopyReceiver {
     MonotonicTime retry_time;
     std::optional<MonotonicTime> first_failure_time;
     bool is_running = false;
-    bool reuses_extents = false;  // In the last download.
+    bool reuses_extents = false;  // Of the local replica, in the last download.
+    Resumption resumption{};
   };
 
   Request& GetRequest(TabletId tablet_id, LogIndex added_index);
@@ -56,7 +72,9 @@ class CopyReceiver {
   std::map<ServerId, std::deque<TabletId>> ListDueTabletsBySource();
   void StartDownloads();
   void StartDownload(ServerId source_id, std::vector<TabletId> tablet_ids);
+  HeldExtents ListHeldExtents(TabletId tablet_id, Request& request);
   void ReportProgress(TabletId tablet_id, uint32_t byte_count);
+  void KeepExtents(ServerId source_id, InterruptedDownload download);
   void OnDownloaded(ServerId source_id, const std::vector<TabletId>& tablet_ids,
                     absl::StatusOr<DownloadedCopy> copy);
   void RetryLater(TabletId tablet_id, Request& request, bool has_failed, Duration extra_delay = {});
@@ -69,11 +87,12 @@ class CopyReceiver {
   storage::ExtentStore& extent_store_;
   DownloadBudget download_budget_;
   absl::btree_map<TabletId, Request> requests_;
-  // Replicas flush at different times, so only the same source has the same extents.
-  absl::btree_map<TabletId, ServerId> previous_source_ids_;
+  absl::btree_map<TabletId, ServerId> previous_source_ids_;  // Of the installed copies.
   Timer start_timer_;
   size_t running_tablet_count_ = 0;
   std::multiset<ServerId> active_source_ids_;  // One for each download in progress.
+  std::set<uint64_t> running_downloads_;       // Their numbers.
+  uint64_t started_download_count_ = 0;
 };
 
 }  // namespace nyala::replication

@@ -5,7 +5,6 @@
 #include "absl/container/btree_set.h"
 #include "base/check.h"
 #include "replication/log/server_state.h"
-#include "runtime/scheduler.h"
 #include "storage/zero_filling_extent.h"
 
 namespace nyala::replication {
@@ -34,6 +33,62 @@ bool CanServeCopy(const HostedReplica& replica, const proto::BeginCopyRequest::T
   return request.is_for_join() ||
          (learner != nullptr && learner->id.added_index == request.learner_added_index());
 }
+
+uint64_t EstimateCopyBytes(HostedReplica& replica) {
+  uint64_t extent_bytes = 0;
+  for (const storage::ExtentRef& extent : replica.recovery().extents) {
+    extent_bytes += extent->location().size;
+  }
+  // The checkpoint adds what has not been flushed.
+  return std::max(extent_bytes, replica.GetStateMachine().GetDataBytes());
+}
+
+struct ServedTablet {
+  const proto::BeginCopyRequest::Tablet* request;
+  HostedReplica* replica;
+  uint64_t byte_count;
+};
+
+// In the order of `request`, except that a tablet above `max_bytes_per_copy` comes first if it is
+// larger than all others together. One download transfers it, which would otherwise run alone at
+// the end of a repair. See journal/decisions/repair-tail.md.
+std::vector<ServedTablet> ListServedTablets(ReplicaSet& replicas,
+                                            const proto::BeginCopyRequest& request,
+                                            uint64_t max_bytes_per_copy) {
+  std::vector<ServedTablet> tablets;
+  uint64_t total_bytes = 0;
+  for (const proto::BeginCopyRequest::Tablet& tablet : request.tablets()) {
+    HostedReplica* replica = replicas.FindReplica(TabletId(tablet.tablet_id()));
+    if (replica == nullptr || !CanServeCopy(*replica, tablet)) continue;
+    tablets.push_back({&tablet, replica, EstimateCopyBytes(*replica)});
+    total_bytes += tablets.back().byte_count;
+  }
+  const auto dominant_tablet = std::ranges::find_if(tablets, [&](const ServedTablet& tablet) {
+    return tablet.byte_count > std::max(max_bytes_per_copy, total_bytes / 2);
+  });
+  if (dominant_tablet != tablets.end()) {
+    std::rotate(tablets.begin(), dominant_tablet, dominant_tablet + 1);
+  }
+  return tablets;
+}
+
+// The state of a checkpoint, as a part of the stream.
+class StateExtent final : public storage::Extent {
+ public:
+  explicit StateExtent(std::string state)
+      : state_(std::move(state)), location_{.size = state_.size()} {}
+
+  const storage::ExtentLocation& location() const override { return location_; }
+
+  absl::Status Read(uint64_t offset, std::span<char> target, CacheMode /*mode*/) const override {
+    state_.copy(target.data(), target.size(), offset);
+    return absl::OkStatus();
+  }
+
+ private:
+  const std::string state_;
+  const storage::ExtentLocation location_;
+};
 
 // Reads [offset, offset + size) of the concatenation of `extents`. Sets `failed_tablet_id` if a
 // read fails.
@@ -90,12 +145,14 @@ void CopySource::BeginCopy(const proto::BeginCopyRequest& request, rpc::ServerCa
   copy.response.set_copy_id(copy_id);
   ExtendExpiry(copy_id, call->deadline());
   copy.begin_call = std::move(call);
+  copy.may_stream_states = request.accepts_streamed_states();
 
+  const uint64_t max_bytes = environment_.options.max_bytes_per_copy;
   uint64_t stored_bytes = 0;
-  for (const proto::BeginCopyRequest::Tablet& tablet : request.tablets()) {
-    HostedReplica* replica = replicas_.FindReplica(TabletId(tablet.tablet_id()));
-    if (replica == nullptr || !CanServeCopy(*replica, tablet)) continue;
-    if (stored_bytes >= environment_.options.max_bytes_per_copy) {
+  for (const auto& [tablet_request, replica, byte_count] :
+       ListServedTablets(replicas_, request, max_bytes)) {
+    const proto::BeginCopyRequest::Tablet& tablet = *tablet_request;
+    if (stored_bytes >= max_bytes) {
       copy.response.add_postponed_tablet_ids(tablet.tablet_id());
       continue;
     }
@@ -103,12 +160,7 @@ void CopySource::BeginCopy(const proto::BeginCopyRequest& request, rpc::ServerCa
       copy.response.add_damaged_tablet_ids(tablet.tablet_id());
       if (!tablet.fails_on_read_error()) copy.zero_filled_tablet_ids.emplace(tablet.tablet_id());
     }
-    uint64_t extent_bytes = 0;
-    for (const storage::ExtentRef& extent : replica->recovery().extents) {
-      extent_bytes += extent->location().size;
-    }
-    // The checkpoint adds what has not been flushed.
-    stored_bytes += std::max(extent_bytes, replica->GetStateMachine().GetDataBytes());
+    stored_bytes += byte_count;
     for (const uint64_t checksum : tablet.held_extent_checksums()) {
       copy.held_extents.emplace(tablet.tablet_id(), checksum);
     }
@@ -124,12 +176,12 @@ void CopySource::OnCheckpoint(uint64_t copy_id, const StoredCheckpoint* checkpoi
   if (found == copies_.end()) return;
   Copy& copy = found->second;
   if (checkpoint != nullptr) {
-    *copy.response.add_checkpoints() = checkpoint->record;
-    const TabletId tablet_id(checkpoint->record.tablet_id());
+    proto::Checkpoint& record = *copy.response.add_checkpoints() = checkpoint->record;
+    const TabletId tablet_id(record.tablet_id());
+    if (copy.may_stream_states) StreamStateIfLarge(copy, record);
     const bool is_zero_filled = copy.zero_filled_tablet_ids.contains(tablet_id);
     for (const storage::ExtentRef& extent : checkpoint->extents) {
-      if (!copy.held_extents.contains(
-              {checkpoint->record.tablet_id(), extent->location().checksum})) {
+      if (!copy.held_extents.contains({record.tablet_id(), extent->location().checksum})) {
         copy.extents.push_back(
             {is_zero_filled ? storage::MakeZeroFillingExtent(extent, environment_.runtime.clock)
                             : extent,
@@ -138,6 +190,20 @@ void CopySource::OnCheckpoint(uint64_t copy_id, const StoredCheckpoint* checkpoi
     }
   }
   if (--copy.awaited_checkpoint_count == 0) RespondToBegin(copy);
+}
+
+// A large response shows no progress, and on a slow link outlasts the copy's expiry.
+void CopySource::StreamStateIfLarge(Copy& copy, proto::Checkpoint& record) const {
+  const uint64_t byte_count = record.state().size();
+  const bool is_streamed =
+      copy.inline_state_bytes + byte_count > environment_.options.max_bytes_per_copy / 4;
+  copy.response.add_streamed_state_sizes(is_streamed ? byte_count : 0);
+  if (!is_streamed) {
+    copy.inline_state_bytes += byte_count;
+    return;
+  }
+  copy.extents.push_back({std::make_shared<StateExtent>(std::exchange(*record.mutable_state(), {})),
+                          TabletId(record.tablet_id())});
 }
 
 void CopySource::RespondToBegin(Copy& copy) {
@@ -169,10 +235,9 @@ void CopySource::FetchCopy(const proto::FetchCopyRequest& request, rpc::ServerCa
   call->SetMaxTargetDelay(kMaxTargetDelay);
   const MonotonicTime start_time = rate_limiter_.Reserve(request.size(), environment_.GetTime());
   ExtendExpiry(request.copy_id(), start_time);
-  const Runtime& runtime = environment_.runtime;
-  runtime.executor.ScheduleTimer(start_time, [this, &runtime, request,
-                                              extents = found->second.extents,
-                                              call = std::move(call)]() mutable {
+  environment_.runtime.executor.ScheduleTimer(start_time, [this, request,
+                                                           extents = found->second.extents,
+                                                           call = std::move(call)]() mutable {
     const auto failed_tablet_id = std::make_shared<TabletId>();
     auto read_chunk = [request, failed_tablet_id, extents = std::move(extents),
 
@@ -181,15 +246,14 @@ void CopySource::FetchCopy(const proto::FetchCopyRequest& request, rpc::ServerCa
                                                              request.size(), *failed_tablet_id));
       return call.PrepareResponse(proto::FetchCopyResponse(), {std::move(bytes)});
     };
-    ComputeOnWorker(runtime.scheduler, SchedulingGroup::kRepair, std::move(read_chunk),
-                    [this, failed_tablet_id,
-                     call = std::move(call)](absl::StatusOr<rpc::EncodedResponse> response) {
-                      if (absl::IsDataLoss(response.status())) {
-                        ReportReadError(*failed_tablet_id, response.status());
-                      }
-                      if (!response.ok()) return call->RespondWithError(response.status());
-                      call->SendResponse(*std::move(response), /*is_last=*/true);
-                    });
+    workers_.RunChunk(std::move(read_chunk), [this, failed_tablet_id, call = std::move(call)](
+                                                 absl::StatusOr<rpc::EncodedResponse> response) {
+      if (absl::IsDataLoss(response.status())) {
+        ReportReadError(*failed_tablet_id, response.status());
+      }
+      if (!response.ok()) return call->RespondWithError(response.status());
+      call->SendResponse(*std::move(response), /*is_last=*/true);
+    });
   });
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "proto/replica_storage.pb.h"
+#include "replication/copy/copy_workers.h"
 #include "replication/replicas/checkpointer.h"
 #include "replication/replicas/replica_set.h"
 #include "runtime/byte_rate_limiter.h"
@@ -30,14 +31,17 @@ class CopySource {
     rpc::ServerCallPtr begin_call;
     proto::BeginCopyResponse response;
     size_t awaited_checkpoint_count = 0;
+    bool may_stream_states = false;
+    uint64_t inline_state_bytes = 0;
     std::set<std::pair<uint64_t, uint64_t>> held_extents;  // The tablet ID and the checksum.
-    std::vector<CopiedExtent> extents;                     // Those to send.
+    std::vector<CopiedExtent> extents;                     // The stream.
     std::set<TabletId> zero_filled_tablet_ids;
     Timer expiry_timer;
   };
 
   void BeginCopy(const proto::BeginCopyRequest& request, rpc::ServerCallPtr call);
   void OnCheckpoint(uint64_t copy_id, const StoredCheckpoint* checkpoint);
+  void StreamStateIfLarge(Copy& copy, proto::Checkpoint& record) const;
   void RespondToBegin(Copy& copy);
   void FetchCopy(const proto::FetchCopyRequest& request, rpc::ServerCallPtr call);
   void ReportReadError(TabletId tablet_id, const absl::Status& cause);
@@ -49,6 +53,7 @@ class CopySource {
   const Liveness& liveness_;
   ReplicaSet& replicas_;
   ByteRateLimiter rate_limiter_;
+  CopyWorkers workers_{environment_.runtime};
   std::map<uint64_t, Copy> copies_;
 };
 

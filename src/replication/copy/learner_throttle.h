@@ -20,26 +20,29 @@ class LearnerThrottle {
     last_round_time_ = now;
     if (!start_) start_ = {sent_index, last_index, now};
     if (!is_active_ && now - start_->time >= kObservationPeriod) {
-      is_active_ = last_index > GetMaxIndex(sent_index);
+      is_active_ = last_index > GetMaxIndex(sent_index, kToleratedShare);
       start_ = {sent_index, last_index, now};
     }
-    return is_active_ ? std::optional(GetMaxIndex(sent_index)) : std::nullopt;
+    return is_active_ ? std::optional(GetMaxIndex(sent_index, kThrottledShare)) : std::nullopt;
   }
 
-  // A repeated copy has transferred the bytes of `entry_count` more entries. Returns the index up
-  // to which the leader may append, so that the next copy is at most half as large.
+  // The progress of a repeated copy allows `entry_count` more entries. Returns the index up to
+  // which the leader may append.
   LogIndex RecordCopyProgress(double entry_count, LogIndex last_index, MonotonicTime now) {
     if (IsExpired(now) || start_) *this = {};
     last_round_time_ = now;
     if (copy_start_index_ == 0) copy_start_index_ = last_index;
-    copied_entry_count_ += entry_count;
-    return copy_start_index_ + static_cast<LogIndex>(copied_entry_count_ / 2) + 1;
+    allowed_entry_count_ += entry_count;
+    return copy_start_index_ + static_cast<LogIndex>(allowed_entry_count_) + 1;
   }
 
   bool IsExpired(MonotonicTime now) const { return now - last_round_time_ > kObservationPeriod; }
 
  private:
   static constexpr Duration kObservationPeriod = 3s;
+  // New entries for each one that the learner is sent.
+  static constexpr double kToleratedShare = 2.0 / 3;
+  static constexpr double kThrottledShare = 1.0 / 3;
 
   struct Round {
     LogIndex sent_index;
@@ -47,17 +50,16 @@ class LearnerThrottle {
     MonotonicTime time;
   };
 
-  // Two new entries for every three that the learner was sent.
-  LogIndex GetMaxIndex(LogIndex sent_index) const {
-    return start_->last_index +
-           (std::max(sent_index, start_->sent_index) - start_->sent_index) * 2 / 3;
+  LogIndex GetMaxIndex(LogIndex sent_index, double share) const {
+    const LogIndex sent_count = std::max(sent_index, start_->sent_index) - start_->sent_index;
+    return start_->last_index + static_cast<LogIndex>(share * static_cast<double>(sent_count));
   }
 
   std::optional<Round> start_;
   MonotonicTime last_round_time_;
   bool is_active_ = false;
   LogIndex copy_start_index_ = 0;
-  double copied_entry_count_ = 0;
+  double allowed_entry_count_ = 0;
 };
 
 }  // namespace nyala::replication

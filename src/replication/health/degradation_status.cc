@@ -5,14 +5,22 @@
 namespace nyala::replication {
 namespace {
 
-// One observer cannot tell a bad link from a bad server. With more peers, two bad links to one
-// server become likely too.
-size_t GetQuorumSize(size_t peer_count) { return peer_count < 7 ? 2 : 3; }
+struct ObserverCounts {
+  size_t total = 0;
+  size_t cut_off = 0;  // Those that report UNREACHABLE_FOR_PEERS.
+};
+
+// One observer cannot tell a bad link from a bad server. With more peers, two slow links to one
+// server become likely too, but not two that are silent at the same time. The verdict outlasts that
+// silence while both observers report any reason.
+bool HasQuorum(ObserverCounts counts, size_t peer_count, bool was_degraded) {
+  return counts.total >= (peer_count < 7 || was_degraded || counts.cut_off >= 2 ? 2 : 3);
+}
 
 DegradationStatusMap CollectCandidates(ServerId self_id, const ReportMap& reports,
                                        const DegradationStatusMap& previous) {
   DegradationStatusMap candidates;
-  absl::btree_map<ServerId, size_t> observer_counts;
+  absl::btree_map<ServerId, ObserverCounts> observer_counts;
   for (const auto& [reporter_id, report] : reports) {
     // To a degraded server, healthy ones look slow.
     const bool is_trusted = !previous.contains(reporter_id);
@@ -20,9 +28,13 @@ DegradationStatusMap CollectCandidates(ServerId self_id, const ReportMap& report
       const ServerId server_id(observation.server_id());
       if (server_id == reporter_id) {
         candidates.try_emplace(server_id, DegradationStatus{observation});
-      } else if (is_trusted && reports.contains(server_id) &&
-                 ++observer_counts[server_id] == GetQuorumSize(reports.size() - 1)) {
-        candidates[server_id] = {observation, /*has_quorum=*/true};
+      } else if (is_trusted && reports.contains(server_id)) {
+        ObserverCounts& counts = observer_counts[server_id];
+        ++counts.total;
+        if (observation.reason() == proto::Degradation::UNREACHABLE_FOR_PEERS) ++counts.cut_off;
+        if (!HasQuorum(counts, reports.size() - 1, previous.contains(server_id))) continue;
+        DegradationStatus& status = candidates[server_id];
+        if (!status.has_quorum) status = {observation, /*has_quorum=*/true};
       }
     }
     if (reporter_id == self_id) continue;

@@ -19,7 +19,7 @@ constexpr int kBaseRoundTripDivisor = 100'000;
 // A follower that still hears a suspect leader blocks its election. It gets the verdict when the
 // other elections should have ended, and this verdict ends with the silence.
 constexpr Duration kMinUnreachableDuration = 20ms;
-constexpr int kUnreachableResponseTimeCount = 4;
+constexpr int kUnreachableResponseTimeCount = 2;
 constexpr Duration kRecentSlownessWindow = 60s;
 // Among saturated machines, a slightly slower one has a far longer queue. A demotion would only
 // move its load to the next. The normal delay grows with the square of the frame interval, since

@@ -92,8 +92,10 @@ class HealthMonitor {
   OutlierDetector saturated_round_trips_{
       {.min_slow_delay = 15ms, .max_slow_time = 2s, .leak_divisor = 2}};
   // A leader commits without its own sync, so a slow disk is less urgent.
-  OutlierDetector sync_latencies_{
-      {.min_slow_delay = 100ms, .max_slow_time = 6s, .leak_divisor = 4}};
+  OutlierDetector sync_latencies_{{.min_slow_delay = 100ms,
+                                   .max_slow_time = 6s,
+                                   .leak_divisor = 4,
+                                   .samples_running_operation = true}};
   ClientReachability client_reachability_;
   rpc::AddressProber address_prober_;
   DegradationStatusMap verdicts_;

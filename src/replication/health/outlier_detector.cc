@@ -55,6 +55,11 @@ void OutlierDetector::Evaluate(MonotonicTime now, Duration normal_delay) {
     const std::optional<Duration> delay = std::exchange(peer.pending_delay, std::nullopt);
     if (!delay) continue;
     const Duration elapsed = now - std::exchange(peer.evaluation_time, now).value_or(now);
+    const bool has_full_weight = *delay >= kFullWeightFactor * slow_delay;
+    if (!std::exchange(peer.had_full_weight, has_full_weight) && has_full_weight &&
+        options_.samples_running_operation) {
+      AddSlowTime(server_id, peer, slow_delay);
+    }
     if (peer.is_excused || *delay <= slow_delay) {
       ChangeBucketLevel(peer, -elapsed / options_.leak_divisor);
       continue;

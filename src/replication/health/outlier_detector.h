@@ -22,6 +22,8 @@ class OutlierDetector {
     Duration min_slow_delay{};
     Duration max_slow_time{};  // A peer with this much in its bucket is an outlier.
     int leak_divisor = 1;      // The bucket loses one part in this many of the other time.
+    // A sample is the age of a running operation, whose beginning looks normal however slow it is.
+    bool samples_running_operation = false;
   };
 
   explicit OutlierDetector(Options options) : options_(options) {}
@@ -48,8 +50,9 @@ class OutlierDetector {
     MonotonicTime last_slow_time;
     MonotonicTime last_normal_time;  // When it last was no outlier.
     bool is_outlier = false;
-    bool is_excused = false;    // Applies to `pending_delay`.
-    bool is_in_outage = false;  // Its peak is then stale.
+    bool had_full_weight = false;  // Its last sample.
+    bool is_excused = false;       // Applies to `pending_delay`.
+    bool is_in_outage = false;     // Its peak is then stale.
   };
 
   void AddSlowTime(ServerId server_id, Peer& peer, Duration duration);

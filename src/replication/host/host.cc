@@ -13,6 +13,7 @@
 #include "replication/health/health_monitor.h"
 #include "replication/host/admin_service.h"
 #include "replication/host/corruption_rechecker.h"
+#include "replication/host/host_eraser.h"
 #include "replication/host/leadership_handover.h"
 #include "replication/host/log_summarizer.h"
 #include "replication/host/scrubber.h"
@@ -31,6 +32,7 @@
 #include "replication/replicas/replica_set.h"
 #include "replication/transport/peer_transport.h"
 #include "replication/witness/activation.h"
+#include "replication/witness/witness_reachability.h"
 #include "replication/witness/witness_service.h"
 #include "runtime/scheduler.h"
 
@@ -88,7 +90,10 @@ class AssembledHost final : public Host {
   BootId GetBootId() const override { return server_state_.boot_id(); }
   ClusterId GetClusterId() const override { return server_state_.cluster_id(); }
   HybridClock& GetHybridClock() override { return environment_.hybrid_clock; }
+  size_t GetPeerCount() const override { return transport_.connections().size(); }
+  RoundScheduler& GetRoundScheduler() override { return environment_.rounds; }
   storage::ExtentStore& GetExtentStore() override { return *data_.extent_store; }
+  DataEraser& GetDataEraser() override { return eraser_; }
   const space::SpaceStatus& GetSpaceStatus() const override { return environment_.space->status(); }
 
   proto::ServerInfo GetServerInfo() override {
@@ -145,12 +150,26 @@ class AssembledHost final : public Host {
     if (FindReplica(tablet_id) != nullptr || replicas_.IsDeleted(tablet_id, 0)) {
       return absl::OkStatus();
     }
+    return AddFirstReplica(tablet_id, 0, std::move(position), std::move(snapshot)).status();
+  }
+
+  bool MayHaveHadChildReplica(TabletId tablet_id, Timestamp creation_timestamp) override {
+    return FindReplica(tablet_id) != nullptr || replicas_.IsDeleted(tablet_id, 0) ||
+           server_state_.damaged_replicas().contains(tablet_id) ||
+           server_state_.child_tombstones().MayContain(tablet_id, creation_timestamp);
+  }
+
+  absl::Status CreateChildReplica(TabletId tablet_id, const proto::Configuration& configuration,
+                                  Timestamp creation_timestamp, Snapshot snapshot) override {
+    raft::SnapshotPosition position{.timestamp = creation_timestamp};
+    NYALA_ASSIGN_OR_RETURN(position.configuration, FromProto(configuration));
+    const raft::Member* self = position.configuration.FindMember(GetServerId());
+    if (self == nullptr) return absl::InvalidArgumentError("its configuration lacks this server");
+    const LogIndex added_index = self->id.added_index;
     NYALA_ASSIGN_OR_RETURN(
         HostedReplica * replica,
-        replicas_.AddReplica(std::make_unique<HostedReplica>(
-                                 replicas_, tablet_id, 0, raft::HardState(), std::move(position)),
-                             snapshot));
-    replicas_.checkpointer().StoreInitialCheckpoint(*replica, std::move(snapshot));
+        AddFirstReplica(tablet_id, added_index, std::move(position), std::move(snapshot)));
+    if (liveness_.is_serving()) replica->GetGroupForInput().AnnounceCreation();
     return absl::OkStatus();
   }
 
@@ -245,6 +264,18 @@ class AssembledHost final : public Host {
   }
 
  private:
+  absl::StatusOr<HostedReplica*> AddFirstReplica(TabletId tablet_id, LogIndex added_index,
+                                                 raft::SnapshotPosition position,
+                                                 Snapshot snapshot) {
+    NYALA_ASSIGN_OR_RETURN(HostedReplica * replica,
+                           replicas_.AddReplica(std::make_unique<HostedReplica>(
+                                                    replicas_, tablet_id, added_index,
+                                                    raft::HardState(), std::move(position)),
+                                                snapshot));
+    replicas_.checkpointer().StoreInitialCheckpoint(*replica, std::move(snapshot));
+    return replica;
+  }
+
   // Applies the entries that are known to be committed at once, which frees their payloads.
   absl::Status RestoreReplica(TabletId tablet_id, RecoveredReplica recovered) {
     proto::Checkpoint& checkpoint = *recovered.checkpoint;
@@ -311,6 +342,7 @@ class AssembledHost final : public Host {
                 environment_.runtime.scheduler.RecordPeerRoundTrip(*frame.round_trip_time);
               }
               activation_.OnFrameReceived(server_id);
+              witness_reachability_.OnFrameReceived();
             },
         .on_raft_messages =
             [this](ServerId server_id, SharedBuffer messages) {
@@ -399,7 +431,7 @@ class AssembledHost final : public Host {
       liveness_,
       publisher_,
       recruiter_,
-      [this] { return replicas_.ListVoters(); },
+      [this](bool includes_retired) { return replicas_.ListVoters(includes_retired); },
       [this]() -> LogIndex {
         if (replicas_.replicas().empty()) return 0;
         return replicas_.replicas().begin()->second->group().GetActiveConfiguration().index;
@@ -420,8 +452,12 @@ class AssembledHost final : public Host {
   HealthMonitor health_{
       environment_, server_state_, transport_, liveness_,
       [this](ServerId server_id) { ApplyHealthVerdict(replicas_, health_.verdicts(), server_id); }};
+  WitnessReachability witness_reachability_{
+      environment_, liveness_, publisher_,
+      [this](bool is_cut_off) { replicas_.SetCutOffFromWitnesses(is_cut_off); }};
   Scrubber scrubber_{environment_, replicas_};
   CorruptionRechecker rechecker_{replicas_};
+  HostEraser eraser_{replicas_, copy_receiver_, *data_.extent_store};
   ServerInfoCollector info_collector_{replicas_};
   bool is_rejoining_ = false;
 };

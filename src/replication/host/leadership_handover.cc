@@ -47,6 +47,8 @@ void TakeOverLeaderships(ReplicaSet& replicas, const DegradationStatusMap& verdi
     return;
   }
   const Liveness& liveness = replicas.dependencies().liveness;
+  // FailoverScheduler replaces a suspect leader, with pre-votes.
+  if (liveness.IsSuspect(leader_id)) return;
   const auto is_healthy_voter = [&](const raft::Member& member) {
     const ServerId server_id = member.id.server_id;
     return member.can_vote() && !verdicts.contains(server_id) && liveness.IsReachable(server_id) &&
@@ -128,7 +130,9 @@ void ApplyHealthVerdict(ReplicaSet& replicas, const DegradationStatusMap& verdic
   const auto verdict = verdicts.find(server_id);
   const ReplicaDependencies& dependencies = replicas.dependencies();
   if (server_id == dependencies.server_state.server_id()) {
-    return replicas.SetDegraded(verdict != verdicts.end());
+    return replicas.SetDegradationReason(verdict != verdicts.end()
+                                             ? verdict->second.degradation.reason()
+                                             : proto::Degradation::NONE);
   }
   if (verdict == verdicts.end()) {
     // The leaders probe it, and so learn that it accepts leaderships again.

@@ -50,6 +50,7 @@ void ServerInfoCollector::SampleReplicas() {
   uint32_t lagging_count = 0;
   corrupt_tablet_ids_.clear();
   for (const auto& [tablet_id, replica] : replicas_.replicas()) {
+    if (replica->GetStateMachine().IsRetired()) continue;
     if (replica->is_corrupt()) corrupt_tablet_ids_.push_back(tablet_id.value());
     if (HasLaggingVoter(replica->group(), dependencies.liveness)) ++lagging_count;
   }

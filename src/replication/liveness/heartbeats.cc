@@ -38,8 +38,12 @@ void Liveness::Tick() {
     // Long delays cause a long timeout, for which fewer heartbeats suffice.
     const Duration timeout = std::max(loop_detector_.GetTimeout() / 2, common_timeout_);
     const int64_t factor = std::max<int64_t>(timeout / options.suspicion_timeout, 1);
-    tick_interval_ =
-        std::min(tick_interval_, options.suspicion_timeout / kTicksPerTimeout * factor);
+    Duration interval = options.suspicion_timeout / kTicksPerTimeout * factor;
+    // Every other tick then shares the wake-up of a round.
+    if (const Duration step = environment_.rounds.interval() / 2; step > 0s) {
+      interval = std::max<int64_t>(interval / step, 1) * step;
+    }
+    tick_interval_ = std::min(tick_interval_, interval);
   }
   // Ticks fall on multiples of the interval by the wall clock, so that the heartbeats of all peers
   // arrive together and share a wake-up.
@@ -114,6 +118,7 @@ void Liveness::RunPeriodicChecks(MonotonicTime now) {
   traffic_periods_ <<= 1;
   traffic_periods_[0] = std::exchange(traffic_byte_count_, byte_count) != byte_count;
   ChooseMonitors();
+  environment_.rounds.UpdateMode(peers_.size());
   UpdateClockBound(now);
   environment_.runtime.metrics.GetMetric("suspicion_timeout_milliseconds")
       .Set(std::max(loop_detector_.GetTimeout(), common_timeout_) / 1ms);

@@ -127,6 +127,14 @@ void Liveness::ProbeServer(ServerId server_id) {
   if (IsRunning(server_id)) SendProbe(peers_.at(server_id));
 }
 
+void Liveness::ProbeSilentServer(ServerId server_id, Duration min_silence) {
+  const Peer* peer = FindPeer(server_id);
+  if (peer != nullptr &&
+      environment_.GetTime() - peer->connection.last_received_time() >= min_silence) {
+    ProbeServer(server_id);
+  }
+}
+
 void Liveness::SendProbe(Peer& peer) {
   if (peer.state != PeerState::kLive || !peer.monitor.StartProbe(environment_.GetTime())) return;
   environment_.runtime.metrics.CountEvent("peer_probes_total");

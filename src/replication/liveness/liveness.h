@@ -64,6 +64,8 @@ class Liveness {
 
   // See Replica::ProbeLeader().
   void ProbeServer(ServerId server_id);
+  // Likewise, unless bytes have arrived from it within `min_silence`.
+  void ProbeSilentServer(ServerId server_id, Duration min_silence);
 
   // Another server has lost `server_id`. See PeerMonitor::RecordReport().
   void OnServerReportedDown(ServerId server_id, ServerId reporter_id = ServerId());

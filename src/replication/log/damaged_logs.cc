@@ -95,6 +95,7 @@ SalvagedLog ExtractReplicasWithMissingExtents(FileSystem& file_system,
 bool HasMissingExtent(FileSystem& file_system, const std::string& state_directory,
                       const proto::Checkpoint& checkpoint) {
   return std::ranges::any_of(checkpoint.extents(), [&](const proto::Checkpoint::Extent& extent) {
+    if (extent.checksum() == storage::kDerivedExtentChecksum) return false;
     const std::string path =
         storage::GetExtentFilePath(state_directory + "/extents", extent.file_id());
     return absl::IsNotFound(file_system.OpenFile(path, OpenMode::kReadOnly).status());

@@ -55,6 +55,10 @@ absl::Status WriteLog(const HostEnvironment& environment, const std::string& dir
   for (auto& [tablet_id, replica] : salvaged.replay.replicas()) {
     NYALA_RETURN_IF_ERROR(WriteReplica(builder, tablet_id, replica));
   }
+  NYALA_RETURN_IF_ERROR(builder.SyncRecords());
+  // Recovery discards a damaged last batch as a torn write, and no other server knows a position in
+  // this log that would expose that. So the last batch has only an empty record, in its own file.
+  NYALA_RETURN_IF_ERROR(builder.AppendRecord({EncodeRecordType(RecordType::kServer)}));
   return builder.SyncRecords();
 }
 

@@ -154,6 +154,7 @@ absl::Status LogReplay::AddServerRecord(ByteReader& reader) {
   if (const proto::TermStart& start = record.term_start(); record.has_term_start()) {
     missing_term_starts_.erase({TabletId(start.tablet_id()), Term(start.term())});
   }
+  server_.child_tombstones.MergeRecord(record);
   if (record.has_summary()) server_.summary = std::move(*record.mutable_summary());
   server_.clock_bound = std::max(server_.clock_bound, record.clock_bound());
   server_.clock = std::max(server_.clock, record.clock_bound());

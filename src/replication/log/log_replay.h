@@ -15,6 +15,7 @@
 #include "proto/replica_storage.pb.h"
 #include "raft/environment.h"
 #include "replication/common_state.h"
+#include "replication/log/child_tombstones.h"
 #include "wal/write_ahead_log.h"
 
 namespace nyala::replication {
@@ -37,6 +38,7 @@ struct RecoveredServer {
   bool is_shared_state_outdated = false;  // A checkpoint may rely on one that damage has destroyed.
   absl::btree_map<uint64_t, CommonStateRef> common_states;
   VotingStateMap damaged_replicas;
+  ChildTombstones child_tombstones;
   std::optional<proto::LogSummary> summary;  // The last one.
 };
 

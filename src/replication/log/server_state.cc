@@ -22,7 +22,8 @@ ServerState::ServerState(HostEnvironment& environment, SharedLog& log, Recovered
       appended_clock_bound_(recovered.clock_bound),
       synced_clock_bound_(recovered.clock_bound),
       addresses_(std::move(recovered.addresses)),
-      damaged_replicas_(std::move(recovered.damaged_replicas)) {
+      damaged_replicas_(std::move(recovered.damaged_replicas)),
+      child_tombstones_(std::move(recovered.child_tombstones)) {
   Random& random = environment.runtime.random;
   if (recovered.identity) {
     identity_ = *std::move(recovered.identity);
@@ -82,6 +83,15 @@ bool ServerState::IsAddressDurable(ServerId server_id) const {
          std::ranges::any_of(witness_configuration_.previous_members(), is_server);
 }
 
+void ServerState::AddChildTombstone(TabletId tablet_id, Timestamp creation_timestamp) {
+  proto::HostRecord record;
+  proto::ChildTombstone& tombstone = *record.add_child_tombstones();
+  tombstone.set_tablet_id(tablet_id.value());
+  tombstone.set_creation_timestamp(creation_timestamp);
+  child_tombstones_.MergeRecord(record);
+  log_.AppendServerRecord(record);
+}
+
 void ServerState::AppendFullRecord() {
   proto::HostRecord record;
   *record.mutable_identity() = identity_;
@@ -93,6 +103,7 @@ void ServerState::AppendFullRecord() {
     }
   }
   for (const auto& [tablet_id, state] : damaged_replicas_) *record.add_damaged_replicas() = state;
+  child_tombstones_.AddToRecord(record);
   record.set_shared_state(environment_.delegate->EncodeSharedState());
   log_.AppendServerRecord(record);
   common_states_.AppendAllStates();

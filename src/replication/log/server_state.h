@@ -56,6 +56,9 @@ class ServerState {
   // The replicas that have lost log records, with their state before that, until they catch up.
   VotingStateMap& damaged_replicas() { return damaged_replicas_; }
 
+  const ChildTombstones& child_tombstones() const { return child_tombstones_; }
+  void AddChildTombstone(TabletId tablet_id, Timestamp creation_timestamp);
+
   // Logs all of the state, so that earlier records of it can be released.
   void AppendFullRecord();
 
@@ -98,6 +101,7 @@ class ServerState {
   Timestamp synced_clock_bound_;
   absl::btree_map<ServerId, std::string> addresses_;
   VotingStateMap damaged_replicas_;
+  ChildTombstones child_tombstones_;
   absl::btree_set<ServerId> peer_ids_;
 };
 

@@ -16,7 +16,8 @@ wal::LogOptions GetLogOptions(const HostOptions& options, const std::string& dir
   return {.directory = directory,
           .file_bytes = options.log_file_bytes,
           .max_spare_file_count = std::clamp<uint64_t>(
-              options.max_log_bytes / 6 / options.log_file_bytes, 1, kMaxSpareFileCount)};
+              options.max_log_bytes / 6 / options.log_file_bytes, 1, kMaxSpareFileCount),
+          .max_prewrite_bytes = options.max_log_prewrite_bytes};
 }
 
 }  // namespace
@@ -122,6 +123,12 @@ void SharedLog::RunDueTasks() {
 
 void SharedLog::StartSync() {
   if (requested_ticket_ == GetSyncTicket()) return;
+  if (const MonotonicTime time = environment_.rounds.earliest_sync_time();
+      environment_.GetTime() < time) {
+    // The flush follows the reading of the peers' entries.
+    if (!sync_timer_.is_pending()) sync_timer_.Start(time, [this] { callbacks_.schedule_flush(); });
+    return;
+  }
   if (IsSynced(requested_ticket_)) sync_start_time_ = environment_.GetTime();
   requested_ticket_ = GetSyncTicket();
   callbacks_.on_sync_starting();

@@ -95,6 +95,7 @@ class SharedLog {
   Duration peak_sync_duration_{};
   MonotonicTime peak_expiry_time_;
   std::deque<std::pair<wal::LogOffset, Task>> waiting_tasks_;
+  Timer sync_timer_{environment_.runtime.executor};
 };
 
 }  // namespace nyala::replication

@@ -1,6 +1,7 @@
 #include "replication/log/tail_summary.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/coding.h"
 
@@ -48,7 +49,9 @@ std::string TailSummary::Encode() const {
   AppendVarint(bytes, start_offset, clock, clock_bound, required_offsets.size());
   for (const wal::LogOffset offset : required_offsets) AppendVarint(bytes, offset - start_offset);
   AppendVarint(bytes, replicas.size());
-  for (const auto& [tablet_id, state] : replicas) {
+  std::vector<std::pair<TabletId, ReplicaState>> sorted_replicas(replicas.begin(), replicas.end());
+  std::ranges::sort(sorted_replicas, {}, &std::pair<TabletId, ReplicaState>::first);
+  for (const auto& [tablet_id, state] : sorted_replicas) {
     AppendVarint(bytes, tablet_id.value(), state.term, state.last_entry_id.term,
                  state.last_entry_id.index);
   }
@@ -84,6 +87,11 @@ proto::HostRecord TailSummary::MakeServerRecord() const {
     *record.add_announced_positions() = position;
   for (const auto& [id, position] : witness_records) *record.add_witness_records() = position;
   return record;
+}
+
+void TailSummaryBuilder::Restart(wal::LogOffset offset) {
+  summary_ = {.start_offset = offset};
+  summary_.replicas.reserve(kMaxItemCount + 1);
 }
 
 void TailSummaryBuilder::AddReplicaState(wal::LogOffset offset, TabletId tablet_id, Term term,

@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "absl/container/btree_map.h"
+#include "absl/container/flat_hash_map.h"
 #include "proto/replica_storage.pb.h"
 #include "replication/log/log_replay.h"
 
@@ -33,7 +33,7 @@ struct TailSummary {
   // Of the records that the other fields cannot replace: checkpoints, deletions and rare server
   // records. The summary is void if one of them is lost.
   std::vector<wal::LogOffset> required_offsets;
-  absl::btree_map<TabletId, ReplicaState> replicas;  // Those with an entry or a hard state.
+  absl::flat_hash_map<TabletId, ReplicaState> replicas;  // Those with an entry or a hard state.
   Timestamp clock_bound = 0;
   WitnessRecordMap announced_positions;
   WitnessRecordMap witness_records;
@@ -43,7 +43,7 @@ struct TailSummary {
 class TailSummaryBuilder {
  public:
   // Covers only the records from `offset` on.
-  void Restart(wal::LogOffset offset) { summary_ = {.start_offset = offset}; }
+  void Restart(wal::LogOffset offset);
 
   // For an entry or a hard state.
   void AddReplicaState(wal::LogOffset offset, TabletId tablet_id, Term term, EntryId last_entry_id);

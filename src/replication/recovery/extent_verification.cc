@@ -24,7 +24,8 @@ absl::Status ExtentVerifier::ReadNextBytes(uint64_t max_bytes,
     if (copy_writer != nullptr) NYALA_RETURN_IF_ERROR(copy_writer->Append(bytes));
   }
   const storage::ExtentLocation& location = extent_.location();
-  if (offset_ < location.size || checksum_.GetChecksum() == location.checksum) {
+  if (offset_ < location.size || location.IsDerived() ||
+      checksum_.GetChecksum() == location.checksum) {
     return absl::OkStatus();
   }
   return absl::DataLossError(absl::StrFormat(

@@ -54,7 +54,7 @@ absl::Status CopyExtent(const Runtime& runtime, storage::ExtentStore& store,
   storage::ExtentRef extent = store.ReferenceLostExtent(location);  // Also reads an existing one.
   if (may_be_corrupt) extent = storage::MakeZeroFillingExtent(extent, runtime.clock);
   absl::Status status = VerifyExtent(*extent, &writer);
-  writer.EndDamagedExtent(location.checksum);
+  writer.EndExtentWithChecksum(location.checksum);
   return may_be_corrupt && absl::IsDataLoss(status) ? absl::OkStatus() : status;
 }
 

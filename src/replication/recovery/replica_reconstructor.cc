@@ -28,7 +28,7 @@ ReplicaReconstructor::ReplicaReconstructor(ReplicaSet& replicas, storage::Extent
     : replicas_(replicas),
       environment_(replicas.dependencies().environment),
       extent_store_(extent_store),
-      download_budget_{ByteRateLimiter(environment_.options.copy_bytes_per_second)} {}
+      download_budget_(environment_) {}
 
 void ReplicaReconstructor::ReconstructSnapshot(Request request) {
   std::vector<Snapshot> snapshots = {request.snapshot};
@@ -51,6 +51,7 @@ void ReplicaReconstructor::DownloadNextSurvivor() {
   DownloadCopy(replicas_.dependencies(), extent_store_, download_budget_,
                ServerId(survivor.server_id()), request, {},
                {[](const auto& /*tablet_ids*/) {}, [](TabletId, uint32_t) {},
+                [](const auto& /*download*/) {},
                 std::bind_front(&ReplicaReconstructor::OnDownloaded, this, may_retry)});
 }
 

@@ -176,6 +176,7 @@ void ReplicaRetainer::WriteDirectory(HostedReplica& replica, const StoredCheckpo
     const auto write_contents = [&](const std::string& path) -> absl::Status {
       std::set<std::string> extent_paths;
       for (const storage::ExtentRef& extent : extents) {
+        if (extent->location().IsDerived()) continue;
         extent_paths.insert(storage::GetExtentFilePath(
             GetStateDirectory(environment_.options) + "/extents", extent->location().file_id));
       }

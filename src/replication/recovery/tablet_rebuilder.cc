@@ -309,14 +309,11 @@ void TabletRebuilder::ForceCommit(const CallRef& call, HostedReplica& replica) {
   // A deposed leader's uncommitted entries can be later than writes that its successor
   // acknowledged.
   rebuild.result.set_last_timestamp(GetEntryTimestamp(group, rebuild.commit_index));
-  group.ForceCommit();
-  // The replica defers applying while its server is over the memory limit.
-  replica.WaitUntilApplied(rebuild.last_index, [this, tablet_id](const auto& applied_index) {
+  replica.ForceCommit([this, tablet_id](const auto& applied_index) {
     if (!applied_index.ok()) return ReconstructSnapshot(tablet_id, nullptr);
     replicas_.checkpointer().RequestCheckpoint(
         tablet_id, std::bind_front(&TabletRebuilder::ReconstructSnapshot, this, tablet_id));
   });
-  replica.Process();
 }
 
 void TabletRebuilder::ReconstructSnapshot(TabletId tablet_id, const StoredCheckpoint* checkpoint) {
@@ -374,6 +371,7 @@ absl::Status TabletRebuilder::BootstrapGroup(TabletId tablet_id, Timestamp times
                            environment_.delegate->UpdateRecoveredState(
                                snapshot.common_state, rebuild.calls.back()->request));
   }
+  environment_.delegate->MarkSnapshotRecovered(snapshot);
   NYALA_RETURN_IF_ERROR(replicas_.ReplaceState(*replica, position, position.term, snapshot));
   replicas_.checkpointer().StoreInitialCheckpoint(*replica, std::move(snapshot));
   if (rebuild.result.is_corrupt()) {

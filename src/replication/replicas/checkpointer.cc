@@ -18,19 +18,21 @@ wal::LogOffset GetFirstEntryOffset(const raft::Log& log, wal::LogOffset end_offs
 
 // Without the entries after it, a copy would be followed by another one, and so on forever. The
 // leader can slow only the tablet's own writes, so the other tablets' records count only against
-// the disk, of whose spare space the pinned log may take half.
-bool IsPinnedByCopy(const raft::Group& group, wal::LogOffset end_offset, uint64_t max_bytes,
-                    int64_t spare_bytes) {
-  if (!group.HasCopyInProgress()) return false;
-  const raft::Log& log = group.log();
-  const uint64_t pinned_bytes = end_offset - GetFirstEntryOffset(log, end_offset);
-  if (pinned_bytes < max_bytes) return true;
-  if (std::cmp_greater(pinned_bytes, spare_bytes)) return false;
+// the disk, of whose spare space the pinned log may take half. Returns the offset of the first
+// pinned entry, or `end_offset` if there is none.
+wal::LogOffset GetOffsetPinnedByCopy(const raft::Group& group, wal::LogOffset end_offset,
+                                     uint64_t max_bytes, int64_t spare_bytes) {
+  const std::optional<LogIndex> first_index = group.FindFirstIndexPinnedByCopy();
+  if (!first_index) return end_offset;
+  const std::span<const raft::Entry> entries = group.log().GetEntriesFrom(*first_index);
+  if (entries.empty()) return end_offset;
+  const wal::LogOffset offset = entries.front().stored_offset;
+  const uint64_t pinned_bytes = end_offset - offset;
+  if (pinned_bytes < max_bytes) return offset;
+  if (std::cmp_greater(pinned_bytes, spare_bytes)) return end_offset;
   uint64_t entry_bytes = 0;
-  for (const raft::Entry& entry : log.GetEntriesFrom(log.base_index() + 1)) {
-    entry_bytes += entry.stored_size;
-  }
-  return entry_bytes < max_bytes;
+  for (const raft::Entry& entry : entries) entry_bytes += entry.stored_size;
+  return entry_bytes < max_bytes ? offset : end_offset;
 }
 
 }  // namespace
@@ -171,6 +173,22 @@ void Checkpointer::ReleaseDamagedLog() {
   RequestPlan();
 }
 
+void Checkpointer::ForceRelease(wal::LogOffset offset, bool drops_entries) {
+  forced_offset_ = std::max(forced_offset_, offset);
+  release_target_ = std::max(release_target_, offset);
+  const wal::LogOffset end_offset = log_.file_log().GetAppendedOffset();
+  for (const auto& [tablet_id, replica] : replicas_.replicas()) {
+    if (drops_entries && !replica->group().HasCopyInProgress() &&
+        GetFirstEntryOffset(replica->group().log(), end_offset) < offset) {
+      replica->GetGroupForInput().DropEntriesStoredBefore(offset);
+    }
+    if (replica->recovery().start_offset < offset && !running_.contains(tablet_id)) {
+      RequestCheckpoint(tablet_id);
+    }
+  }
+  ReleaseLog();
+}
+
 void Checkpointer::RequestPlan() {
   planned_offset_ = 0;
   ScheduleRound();
@@ -226,7 +244,12 @@ void Checkpointer::PlanRelease() {
   if (end_offset - std::max(start_offset, release_target_) > max_unflushed_bytes) {
     release_target_ = end_offset - max_unflushed_bytes * 3 / 4;
   }
-  if (NeedsFullRelease()) release_target_ = end_offset;
+  // While an entry pins the log below the target, a higher one would free nothing. Its checkpoints
+  // could make the next plan due, without end.
+  const bool is_target_pinned =
+      first_entry_offset < release_target_ &&
+      release_target_ >= std::max(damage_end_offset_, log_.outdated_end_offset());
+  if (NeedsFullRelease() && !is_target_pinned) release_target_ = end_offset;
   wal::LogOffset drop_offset =
       NeedsFullRelease() ? end_offset : end_offset - std::min(end_offset, max_bytes);
   if (entry_count > options.max_retained_entry_count) {
@@ -235,9 +258,12 @@ void Checkpointer::PlanRelease() {
 
   for (const auto& [tablet_id, replica] : replicas_.replicas()) {
     const wal::LogOffset offset = GetFirstEntryOffset(replica->group().log(), end_offset);
-    if (offset < drop_offset && !IsPinnedByCopy(replica->group(), end_offset, 2 * max_bytes,
-                                                environment_.space->status().spare_bytes)) {
-      replica->GetGroupForInput().DropEntriesStoredBefore(drop_offset);
+    if (offset < drop_offset) {
+      const wal::LogOffset pinned_offset = GetOffsetPinnedByCopy(
+          replica->group(), end_offset, 2 * max_bytes, environment_.space->status().spare_bytes);
+      if (offset < pinned_offset) {
+        replica->GetGroupForInput().DropEntriesStoredBefore(std::min(drop_offset, pinned_offset));
+      }
     }
     if (replica->recovery().start_offset < release_target_ && !running_.contains(tablet_id)) {
       RequestCheckpoint(tablet_id);
@@ -253,7 +279,9 @@ void Checkpointer::ReleaseLog() {
   }
   const wal::LogOffset previous_offset =
       std::max(released_offset_, log_.file_log().GetStartOffset());
-  const uint64_t min_released_bytes = NeedsFullRelease() ? 1 : environment_.options.log_file_bytes;
+  const bool is_forced = previous_offset < forced_offset_ && forced_offset_ <= offset;
+  const uint64_t min_released_bytes =
+      is_forced || NeedsFullRelease() ? 1 : environment_.options.log_file_bytes;
   if (offset < previous_offset + min_released_bytes) return;
   released_offset_ = offset;
   environment_.runtime.metrics.CountEvent("log_releases_total");

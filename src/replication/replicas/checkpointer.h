@@ -46,6 +46,10 @@ class Checkpointer {
   // Releases every record that was appended so far, so that no start has to replay it.
   void ReleaseDamagedLog();
 
+  // Works towards the release of the records before `offset`, and is repeated until then. Unless
+  // `drops_entries`, the entries that a member lacks delay it.
+  void ForceRelease(wal::LogOffset offset, bool drops_entries);
+
   // Applies lowered log limits without waiting for the log to grow.
   void RequestPlan();
 
@@ -92,6 +96,7 @@ class Checkpointer {
   wal::LogOffset release_target_ = 0;  // Replicas are moving their records past this offset.
   wal::LogOffset released_offset_ = 0;
   wal::LogOffset damage_end_offset_ = 0;
+  wal::LogOffset forced_offset_ = 0;
   uint64_t rewrite_bytes_ = 0;
 };
 

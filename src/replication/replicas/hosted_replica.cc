@@ -1,6 +1,7 @@
 #include "replication/replicas/hosted_replica.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "base/check.h"
@@ -19,12 +20,22 @@ constexpr uint64_t kMaxPausedWindowCount = 8;
 
 absl::Status MakeNotLeaderStatus() { return absl::UnavailableError("not the tablet's leader"); }
 
+void PrefetchPayload(const raft::Entry& entry) {
+  storage::PrefetchBytes<2 * kKiB>(entry.payload.data(), entry.payload.size());
+}
+
 uint64_t CountCommandBytes(const raft::AppendRequest& request) {
   uint64_t byte_count = 0;
   for (const raft::Entry& entry : request.entries) {
     if (entry.type == raft::EntryType::kCommand) byte_count += entry.payload.size();
   }
   return byte_count;
+}
+
+bool IsCausedByRequest(const raft::Message& message) {
+  const auto* request = std::get_if<raft::AppendRequest>(&message);
+  return (request != nullptr && !request->entries.empty()) ||
+         std::holds_alternative<raft::ConfirmRequest>(message);
 }
 
 // The leader sends the entries of a dropped message again after its next probe.
@@ -89,6 +100,9 @@ void HostedReplica::ReceiveMessage(const raft::ReplicaId& sender, Term term,
   if ((vote_request != nullptr && vote_request->is_pre_vote) ||
       std::holds_alternative<raft::ElectionPrompt>(message)) {
     dependencies_.liveness.OnServerReportedDown(group_.leader_id());
+    RecordRequest();
+  } else if (IsCausedByRequest(message)) {
+    last_request_time_ = dependencies_.transport.last_received_time();
   }
   // Confirming the known leader changes nothing in the group, so it leaves nothing to process.
   const bool is_plain_confirmation = std::holds_alternative<raft::ConfirmRequest>(message) &&
@@ -137,14 +151,26 @@ void HostedReplica::Process() {
   CompleteWaiters();
 }
 
-void HostedReplica::PrefetchForApply(int depth) const {
-  const raft::Entry& entry = group_.log().GetEntry(group_.applied_index() + 1);
+void HostedReplica::PrefetchGroup() const {
+  const std::span<const std::byte> leader_state = group_.GetLeaderStateBytes();
+  if (!leader_state.empty()) storage::PrefetchBytes(leader_state.data(), leader_state.size());
+  const std::span<const raft::Entry> slots = group_.log().GetTailSlots();
+  storage::PrefetchBytes(slots.data(), slots.size_bytes());
+}
+
+void HostedReplica::PrefetchForProcessing(int depth) const {
+  if (depth == 0) PrefetchGroup();
+  if (!HasUnappliedEntries()) return;
+  const std::span<const raft::Entry> entries =
+      group_.log().GetEntriesFrom(group_.applied_index() + 1);
   if (depth == 0) {
-    storage::PrefetchBytes(&entry, sizeof(entry));
+    storage::PrefetchBytes(entries.data(),
+                           (group_.commit_index() - group_.applied_index()) * sizeof(raft::Entry));
     storage::PrefetchBytes(state_machine_.get(), StateMachine::kPrefetchedBytes);
     return;
   }
-  if (depth == 1) storage::PrefetchBytes(entry.payload.data(), entry.payload.size());
+  const raft::Entry& entry = entries.front();
+  if (depth == 1) PrefetchPayload(entry);
   const bool is_plain_command = entry.type == raft::EntryType::kCommand && !entry.is_compressed;
   state_machine_->PrefetchForApply(depth - 1, is_plain_command ? entry.payload.view() : "");
 }
@@ -166,6 +192,9 @@ void HostedReplica::ApplyCommittedEntries() {
   while (HasUnappliedEntries() && !is_apply_paused_) {
     if (IsApplyDeferred()) return replicas_.DeferApply(tablet_id_);
     const raft::Entry& next = group_.log().GetEntry(group_.applied_index() + 1);
+    if (group_.applied_index() + 2 <= group_.commit_index()) {
+      PrefetchPayload(group_.log().GetEntry(group_.applied_index() + 2));
+    }
     std::optional<SharedBuffer> decompressed;
     if (next.is_compressed) decompressed = DecompressCommand(next.payload.view());
     if (next.type == raft::EntryType::kCommand &&
@@ -194,8 +223,11 @@ void HostedReplica::UpdateLeaderStall() {
   const bool has_stalled =
       has_stalled_as_leader_ ? HasUnappliedEntries() : group_.is_leader() && IsApplyDeferred();
   if (std::exchange(has_stalled_as_leader_, has_stalled) == has_stalled) return;
+  AnnounceLeadershipAvoidance();
+}
+
+void HostedReplica::AnnounceLeadershipAvoidance() {
   UpdateLeadershipAvoidance();
-  // An idle leader would not learn that this replica accepts leaderships again.
   const raft::Member* leader = group_.FindLeader();
   if (leader != nullptr && !group_.is_leader()) {
     SendAfterSync(leader->id, raft::AppendAck{group_.commit_index(), group_.avoids_leadership()});
@@ -306,6 +338,7 @@ HostedReplica::ServerIdList HostedReplica::ListPeers() const {
         peer_ids.push_back(server_id);
       }
     }
+    if (configuration == &group_.applied_configuration()) break;  // Usually the active one too.
   }
   return peer_ids;
 }
@@ -360,6 +393,13 @@ void HostedReplica::WaitUntilApplied(LogIndex index, IndexCallback on_done) {
   waiters_.push_back({.index = index, .on_done = std::move(on_done)});
 }
 
+void HostedReplica::ForceCommit(IndexCallback on_done) {
+  GetGroupForInput().ForceCommit();
+  // The replica defers applying while its server is over the memory limit.
+  WaitUntilApplied(group_.log().last_index(), std::move(on_done));
+  Process();
+}
+
 void HostedReplica::CompleteWaiters() {
   if (waiters_.empty()) return;
   // A callback may add waiters.
@@ -388,6 +428,29 @@ void HostedReplica::FailWaiters() {
 
 void HostedReplica::RequestCheckpoint() { replicas_.checkpointer().RequestCheckpoint(tablet_id_); }
 
+void HostedReplica::RequestSnapshot(SnapshotCallback on_done) {
+  replicas_.checkpointer().RequestCheckpoint(
+      tablet_id_, [&states = dependencies_.server_state.common_states(),
+                   on_done = std::move(on_done)](const StoredCheckpoint* checkpoint) mutable {
+        if (checkpoint == nullptr) return on_done(nullptr);
+        const Snapshot snapshot{checkpoint->record.state(), checkpoint->extents,
+                                states.FindState(checkpoint->record.common_state_id())};
+        on_done(&snapshot);
+      });
+}
+
+absl::StatusOr<std::vector<ServerId>> HostedReplica::ListSettledVoters() const {
+  const raft::Configuration& configuration = group_.GetActiveConfiguration();
+  if (configuration.index > group_.applied_index() || configuration.HasPendingChange()) {
+    return absl::UnavailableError("a replica of the tablet is being added or removed");
+  }
+  std::vector<ServerId> server_ids = {group_.self().server_id};
+  for (const raft::Member& member : configuration.members) {
+    if (member.id != group_.self()) server_ids.push_back(member.id.server_id);
+  }
+  return server_ids;
+}
+
 void HostedReplica::ReportCorruption(const absl::Status& cause) {
   if (is_corrupt()) return;
   integrity_ = absl::IsDataLoss(cause) ? Integrity::kFailedRead : Integrity::kInvalidState;
@@ -411,6 +474,9 @@ void HostedReplica::ClearCorruption() {
 absl::Status HostedReplica::ReplaceReplica(
     const proto::ReplaceReplicaRequest::Replacement& replacement) {
   if (!IsReadyLeader()) return MakeNotLeaderStatus();
+  if (!state_machine_->AllowsMembershipChanges()) {
+    return absl::FailedPreconditionError("the tablet has logged a split");
+  }
   dependencies_.transport.SetAddressIfUnknown(replacement.new_server());
   return GetGroupForInput().ReplaceReplica(
       replacement.expected_configuration_index(), ServerId(replacement.old_server_id()),
@@ -433,6 +499,16 @@ proto::ReplicaStatus HostedReplica::GetStatus() const {
 }
 
 void HostedReplica::ProbeLeader() { dependencies_.liveness.ProbeServer(group_.leader_id()); }
+
+void HostedReplica::RecordRequest() {
+  last_request_time_ = GetTime();
+  AbandonSuspectLeader();
+}
+
+void HostedReplica::AbandonSuspectLeader() {
+  const ServerId leader_id = group_.leader_id();
+  if (dependencies_.liveness.IsSuspect(leader_id)) GetGroupForInput().OnServerDown(leader_id);
+}
 
 absl::Status HostedReplica::CheckDiskSpace() {
   const ServerId server_id = group_.is_leader() ? group_.FindBlockingFullDisk() : ServerId();
@@ -482,6 +558,14 @@ Duration HostedReplica::ScaleElectionTimeout(Duration mean) {
 
 bool HostedReplica::IsReachable(ServerId server_id) const {
   return dependencies_.liveness.IsReachable(server_id);
+}
+
+// The followers of a slow server still hear it, and take over in the order of the members. A
+// handover to another one would split the vote.
+bool HostedReplica::MayMissHandover(ServerId server_id) const {
+  return replicas_.degradation_reason() != proto::Degradation::SLOW_RESPONSES &&
+         (dependencies_.liveness.IsSuspect(server_id) ||
+          replicas_.stragglers().IsOverdue(server_id));
 }
 
 bool HostedReplica::IsDiskFull(ServerId server_id) const {

@@ -49,10 +49,10 @@ class HostedReplica final : public Replica, private raft::Environment {
   // Applies committed entries, sends what is due, and calls the state machine and the callbacks.
   void Process();
 
-  // Continues PrefetchState() with what applying the next entry accesses. Called with each `depth`
-  // below kPrefetchDepthCount in turn.
+  // Continues PrefetchState() with what Process() accesses. Called with each `depth` below
+  // kPrefetchDepthCount in turn.
   static constexpr int kPrefetchDepthCount = 1 + StateMachine::kPrefetchDepthCount;
-  void PrefetchForApply(int depth) const;
+  void PrefetchForProcessing(int depth) const;
   bool HasUnappliedEntries() const { return group_.applied_index() < group_.commit_index(); }
 
   // See StateMachine::StageCommand(). The three steps cover the commands that Process() would apply
@@ -70,11 +70,20 @@ class HostedReplica final : public Replica, private raft::Environment {
 
   // Called when a reason for raft::Group::SetAvoidsLeadership() has changed.
   void UpdateLeadershipAvoidance();
+  // Also tells the leader, which would not learn of the change while it is idle.
+  void AnnounceLeadershipAvoidance();
   void ClearCorruption();
 
   // Keeps the applied index from passing the copy that is being fetched to replace corrupt data.
   // Unapplied commands stay in memory, so the replica logs only a limited amount meanwhile.
   void SetApplyPaused(bool is_paused);
+
+  // Starts the election that FailoverScheduler may have postponed, if the leader's server is
+  // suspect.
+  void AbandonSuspectLeader();
+
+  // When a follower last had a sign of a client's request.
+  MonotonicTime last_request_time() const { return last_request_time_; }
 
   // The deadline under which the ReplicaSet has queued this replica.
   MonotonicTime& queued_deadline() { return queued_deadline_; }
@@ -83,6 +92,7 @@ class HostedReplica final : public Replica, private raft::Environment {
   TabletId GetTabletId() const override { return tablet_id_; }
   StateMachine& GetStateMachine() override { return *state_machine_; }
   void PrefetchState() const override { storage::PrefetchBytes(this, sizeof(*this)); }
+  void PrefetchGroup() const override;
   bool IsReadyLeader() const override;
   bool IsThrottled() const override {
     return throttle_index_ != 0 && group_.log().last_index() >= throttle_index_ &&
@@ -107,11 +117,16 @@ class HostedReplica final : public Replica, private raft::Environment {
   }
   void WaitUntilApplied(LogIndex index, IndexCallback on_done) override;
   void RequestCheckpoint() override;
+  void RequestSnapshot(SnapshotCallback on_done) override;
+  void ForceCommit(IndexCallback on_done) override;
+  bool HasFailedRead() const override { return has_failed_read(); }
+  absl::StatusOr<std::vector<ServerId>> ListSettledVoters() const override;
   void ReportCorruption(const absl::Status& cause) override;
   absl::Status ReplaceReplica(
       const proto::ReplaceReplicaRequest::Replacement& replacement) override;
   proto::ReplicaStatus GetStatus() const override;
   void ProbeLeader() override;
+  void RecordRequest() override;
   void ScheduleFirstElection(Duration delay) override {
     GetGroupForInput().ScheduleFirstElection(delay);
   }
@@ -166,9 +181,12 @@ class HostedReplica final : public Replica, private raft::Environment {
   // raft::Environment:
   const raft::GroupOptions& GetOptions() const override { return environment_.options.group; }
   MonotonicTime GetTime() const override { return environment_.GetTime(); }
+  // A tick just precedes a write round, so that they share frames.
+  Duration GetTickOffset() const override { return environment_.rounds.clock_offset() + 1ns; }
   Duration ScaleElectionTimeout(Duration mean) override;
   Timestamp IssueTimestamp() override { return environment_.hybrid_clock.IssueTimestamp(); }
   bool IsReachable(ServerId server_id) const override;
+  bool MayMissHandover(ServerId server_id) const override;
   bool IsDiskFull(ServerId server_id) const override;
   bool IsOutOfService(ServerId server_id) const override;
   void StoreHardState(raft::HardState hard_state) override;
@@ -199,6 +217,7 @@ class HostedReplica final : public Replica, private raft::Environment {
   Term reported_ready_term_;
   LogIndex throttle_index_ = 0;
   MonotonicTime throttle_end_time_;
+  MonotonicTime last_request_time_ = MonotonicTime::min();
   uint64_t paused_command_bytes_ = 0;  // Its part of ReplicaSet::paused_command_bytes().
   bool is_scheduled_ = false;
   Integrity integrity_ = Integrity::kIntact;

@@ -40,13 +40,17 @@ void Outbox::SendMessage(const HeldMessage& held) {
   }
 }
 
+const Replica* Outbox::FindLocalRecipient(size_t message_index) const {
+  if (message_index >= messages_.size()) return nullptr;
+  const HeldMessage& held = messages_[message_index];
+  return held.server_id == self_id_ ? replicas_.FindReplica(held.header.tablet_id) : nullptr;
+}
+
 void Outbox::ReleaseDueMessages() {
   for (; !messages_.empty() && log_.IsSynced(messages_.front().ticket); messages_.pop_front()) {
-    if (messages_.size() > kPrefetchDistance &&
-        messages_[kPrefetchDistance].server_id == self_id_) {
-      const TabletId tablet_id = messages_[kPrefetchDistance].header.tablet_id;
-      if (const Replica* replica = replicas_.FindReplica(tablet_id)) replica->PrefetchState();
-    }
+    if (const Replica* replica = FindLocalRecipient(2 * kPrefetchDistance))
+      replica->PrefetchState();
+    if (const Replica* replica = FindLocalRecipient(kPrefetchDistance)) replica->PrefetchGroup();
     SendMessage(messages_.front());
   }
   for (auto& messages = unwitnessed_messages_; !messages.empty(); messages.pop_front()) {

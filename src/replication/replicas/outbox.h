@@ -10,6 +10,7 @@
 
 namespace nyala::replication {
 
+class Replica;
 class ReplicaSet;
 
 class Outbox {
@@ -38,6 +39,8 @@ class Outbox {
   };
 
   void SendMessage(const HeldMessage& held);
+  // Of an element of `messages_`. Null if there is none, or if it is for another server.
+  const Replica* FindLocalRecipient(size_t message_index) const;
 
   const ServerId self_id_;
   const SharedLog& log_;

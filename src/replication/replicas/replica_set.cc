@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/check.h"
+#include "base/release.h"
 #include "replication/quarantine.h"
 #include "replication/replicas/absent_voter.h"
 
@@ -15,8 +16,8 @@ constexpr Duration kLeaderCheckInterval = 30s;
 // The time by which a voter may follow the majority, in typical response times.
 constexpr int kStragglerResponseTimeCount = 5;
 constexpr Duration kMemoryCheckInterval = 5ms;
-constexpr size_t kReadAheadMessageCount = 16;
-constexpr size_t kPrefetchedReplicaCount = 16;
+constexpr Duration kLocalCreationTimeout = 3s;
+constexpr size_t kReplicasPerProgressReport = 16;
 
 bool Involves(const raft::Group& group, ServerId server_id) {
   return server_id == group.self().server_id || server_id == group.leader_id() ||
@@ -78,6 +79,7 @@ absl::StatusOr<HostedReplica*> ReplicaSet::AddReplica(std::unique_ptr<HostedRepl
   HostedReplica* added = replica.get();
   NYALA_CHECK(replicas_.emplace(tablet_id, std::move(replica)).second, tablet_id.value());
   replica_index_.emplace(tablet_id, added);
+  creation_deadlines_.erase(tablet_id);
   VotingStateMap& damaged = dependencies_.server_state.damaged_replicas();
   const auto found = damaged.find(tablet_id);
   if (found != damaged.end() && found->second.can_vote_while_absent()) {
@@ -115,11 +117,15 @@ void ReplicaSet::DeleteReplica(TabletId tablet_id, LogIndex added_index) {
   LogIndex& tombstone = tombstones_[tablet_id];
   tombstone = std::max(tombstone, added_index);
   HostedReplica* replica = FindReplica(tablet_id);
-  if (replica == nullptr || replica->group().self().added_index > added_index) return;
+  if (replica != nullptr && replica->group().self().added_index > added_index) return;
+  creation_deadlines_.erase(tablet_id);
+  StoreChildTombstone(tablet_id, replica);
+  if (replica == nullptr) return;
 
   environment_.runtime.metrics.CountEvent("replicas_deleted_total");
   // The requests that Close() fails must not be directed back to this replica.
   replica_index_.erase(tablet_id);
+  prefetched_replicas_.fill(nullptr);
   replica->Close();
   checkpointer_.CancelCheckpoints(tablet_id);
   checkpointer_.OnReplicaDeleted(replica->recovery().rewrite_bytes);
@@ -130,14 +136,41 @@ void ReplicaSet::DeleteReplica(TabletId tablet_id, LogIndex added_index) {
   environment_.delegate->OnReplicaChanged(tablet_id);
 }
 
+void ReplicaSet::StoreChildTombstone(TabletId tablet_id, HostedReplica* replica) {
+  ServerState& state = dependencies_.server_state;
+  if (replica != nullptr) {
+    const Timestamp timestamp = replica->GetStateMachine().GetCreationTimestamp();
+    if (timestamp != 0) state.AddChildTombstone(tablet_id, timestamp);
+  } else if (state.damaged_replicas().contains(tablet_id) &&
+             state.GetFeatureLevel() >= kRelease05FeatureLevel) {
+    // The lost checkpoint may have been that of a child.
+    state.AddChildTombstone(tablet_id, environment_.hybrid_clock.GetLatestTimestamp());
+  }
+}
+
+// A first replica that is missing is usually the child of a split, which this server creates
+// without a copy once its replica of the parent has caught up. The leader repeats its request.
+bool ReplicaSet::AwaitsLocalCreation(const MessageHeader& copy_request_header) {
+  const TabletId tablet_id = copy_request_header.tablet_id;
+  if (copy_request_header.recipient_added_index != 0 || replicas_.empty() ||
+      replicas_.begin()->first > tablet_id ||
+      dependencies_.server_state.damaged_replicas().contains(tablet_id)) {
+    return false;
+  }
+  const MonotonicTime now = environment_.GetTime();
+  return now <
+         creation_deadlines_.try_emplace(tablet_id, now + kLocalCreationTimeout).first->second;
+}
+
 bool ReplicaSet::IsDeleted(TabletId tablet_id, LogIndex added_index) const {
   const auto found = tombstones_.find(tablet_id);
   return found != tombstones_.end() && added_index <= found->second;
 }
 
-absl::btree_set<ServerId> ReplicaSet::ListVoters() const {
+absl::btree_set<ServerId> ReplicaSet::ListVoters(bool includes_retired) const {
   absl::btree_set<ServerId> server_ids;
   for (const auto& [tablet_id, replica] : replicas_) {
+    if (!includes_retired && replica->GetStateMachine().IsRetired()) continue;
     for (const raft::Member& member : replica->group().GetActiveConfiguration().members) {
       if (member.can_vote()) server_ids.insert(member.id.server_id);
     }
@@ -153,25 +186,29 @@ void ReplicaSet::SendMessage(ServerId server_id, const MessageHeader& header,
 
 bool ReplicaSet::ReceiveMessages(ServerId sender_id, SharedBuffer messages) {
   MessageReader reader(std::move(messages));
-  // Small messages are read ahead, so that the cache misses of their replicas overlap.
+  // Messages are read ahead, so that the cache misses of their replicas overlap.
   struct PendingMessage {
     MessageHeader header;
     raft::Message message;
+    const HostedReplica* replica = nullptr;  // Invalid once any message has been delivered.
   };
-  std::array<PendingMessage, kReadAheadMessageCount> pending;
+  std::array<PendingMessage, MessageReader::kValidMessageCount> buffer;
   for (bool has_more = true; has_more;) {
     size_t count = 0;
-    while (count < pending.size() &&
-           (has_more = reader.ReadNext(pending[count].header, pending[count].message))) {
-      replica_index_.prefetch(pending[count].header.tablet_id);
-      // The next read would invalidate the entries.
-      if (std::holds_alternative<raft::AppendRequest>(pending[count++].message)) break;
+    while (count < buffer.size() &&
+           (has_more = reader.ReadNext(buffer[count].header, buffer[count].message))) {
+      replica_index_.prefetch(buffer[count++].header.tablet_id);
     }
-    for (const auto& [header, message] : std::span(pending).first(count)) {
-      if (const HostedReplica* replica = FindReplica(header.tablet_id)) replica->PrefetchState();
+    const std::span<PendingMessage> batch = std::span(buffer).first(count);
+    for (PendingMessage& pending : batch) {
+      pending.replica = FindReplica(pending.header.tablet_id);
+      if (pending.replica != nullptr) pending.replica->PrefetchState();
     }
-    for (const auto& [header, message] : std::span(pending).first(count)) {
-      ReceiveMessage(sender_id, header, message);
+    for (const PendingMessage& pending : batch) {
+      if (pending.replica != nullptr) pending.replica->PrefetchGroup();
+    }
+    for (const PendingMessage& pending : batch) {
+      ReceiveMessage(sender_id, pending.header, pending.message);
     }
   }
   return reader.ok();
@@ -193,6 +230,7 @@ void ReplicaSet::ReceiveMessage(ServerId sender_id, const MessageHeader& header,
     if (replica != nullptr && replica->group().self().added_index < header.recipient_added_index) {
       DeleteReplica(header.tablet_id, replica->group().self().added_index);
     }
+    if (replica == nullptr && AwaitsLocalCreation(header)) return;
     callbacks_.on_copy_request(sender, header, *order);
   } else if (replica != nullptr &&
              replica->group().self().added_index == header.recipient_added_index) {
@@ -220,26 +258,25 @@ void ReplicaSet::OnServerDown(ServerId server_id) {
 }
 
 void ReplicaSet::OnServerSuspected(ServerId server_id) {
-  std::vector<TabletId> tablet_ids;
   stragglers_.MarkOverdue(server_id, environment_.GetTime());
-  for (const auto& [tablet_id, replica] : replicas_) {
-    if (replica->GetLeaderId() != server_id) continue;
-    replica->GetGroupForInput().OnServerDown(server_id);
-    tablet_ids.push_back(tablet_id);
-  }
-  failover_timer_.StartMeasurement(std::move(tablet_ids));
+  failover_scheduler_.OnServerSuspected(server_id);
 }
 
 void ReplicaSet::AvoidLeaderships() {
   is_stopping_ = true;
-  SetDegraded(is_degraded_);
+  SetDegradationReason(degradation_reason_);
 }
 
-void ReplicaSet::SetDegraded(bool is_degraded) {
-  is_degraded_ = is_degraded;
+void ReplicaSet::SetDegradationReason(proto::Degradation::Reason reason) {
+  degradation_reason_ = reason;
   for (const auto& [tablet_id, replica] : replicas_) {
     replica->UpdateLeadershipAvoidance();
   }
+}
+
+void ReplicaSet::SetCutOffFromWitnesses(bool is_cut_off) {
+  is_cut_off_ = is_cut_off;
+  for (const auto& [tablet_id, replica] : replicas_) replica->AnnounceLeadershipAvoidance();
 }
 
 void ReplicaSet::ScheduleProcessing(HostedReplica& replica) {
@@ -282,15 +319,16 @@ void ReplicaSet::Flush() {
     // Processing a replica may schedule more.
     // NOLINTNEXTLINE(modernize-loop-convert)
     for (size_t position = 0; position < scheduled_tablet_ids_.size(); ++position) {
-      if (position % kPrefetchedReplicaCount == 0) {
+      if (position % kReplicasPerProgressReport == 0) {
         environment_.runtime.executor.ReportProgress();
-        PrefetchScheduledReplicas(position);
       }
+      PrefetchScheduledReplicas(position);
       if (HostedReplica* replica = FindReplica(scheduled_tablet_ids_[position])) {
         ProcessReplica(*replica);
       }
     }
     scheduled_tablet_ids_.clear();
+    prefetch_position_ = 0;
     dependencies_.log.RunDueTasks();
     outbox_.ReleaseDueMessages();
   } while (!scheduled_tablet_ids_.empty());
@@ -298,32 +336,22 @@ void ReplicaSet::Flush() {
   ScheduleDeadlineTimer();
   UpdateStragglerTimer();
   is_flush_scheduled_ = was_flush_scheduled;
-  failover_timer_.CheckCompletion([this](TabletId tablet_id) {
-    const HostedReplica* replica = FindReplica(tablet_id);
-    return replica == nullptr || replica->IsReadyLeader() ||
-           (replica->GetLeaderId() && !replica->group().is_leader());
-  });
+  failover_scheduler_.CheckCompletion();
 }
 
-// Applying an entry follows a chain of pointers, each of which misses the cache on a server with
-// thousands of replicas. The chains of several replicas advance together, so that the misses
-// overlap. See journal/decisions/repair-latency.md.
-void ReplicaSet::PrefetchScheduledReplicas(size_t first_position) const {
-  const std::span<const TabletId> remaining =
-      std::span(scheduled_tablet_ids_).subspan(first_position);
-  if (remaining.size() < 2) return;
-  absl::InlinedVector<const HostedReplica*, kPrefetchedReplicaCount> replicas;
-  for (const TabletId id : remaining.first(std::min(remaining.size(), kPrefetchedReplicaCount))) {
-    if (const HostedReplica* replica = FindReplica(id)) {
-      replicas.emplace_back(replica)->PrefetchState();
-    }
-  }
-  const auto applying_end =
-      std::remove_if(replicas.begin(), replicas.end(),
-                     [](const auto* replica) { return !replica->HasUnappliedEntries(); });
-  for (int depth = 0; depth < HostedReplica::kPrefetchDepthCount; ++depth) {
-    for (const HostedReplica* replica : std::span(replicas.begin(), applying_end)) {
-      replica->PrefetchForApply(depth);
+// Processing a replica follows a chain of pointers, each of which misses the cache on a server with
+// thousands of replicas. The replicas after `position` form a pipeline, in which each advances by
+// one pointer per processed replica. See journal/decisions/loop-cpu-per-row.md.
+void ReplicaSet::PrefetchScheduledReplicas(size_t position) {
+  if (scheduled_tablet_ids_.size() < 2) return;
+  for (; prefetch_position_ <= position + prefetched_replicas_.size() + 1; ++prefetch_position_) {
+    const HostedReplica* replica = prefetch_position_ < scheduled_tablet_ids_.size()
+                                       ? FindReplica(scheduled_tablet_ids_[prefetch_position_])
+                                       : nullptr;
+    if (replica != nullptr) replica->PrefetchState();
+    for (int depth = 0; depth < HostedReplica::kPrefetchDepthCount; ++depth) {
+      std::swap(replica, prefetched_replicas_[depth]);
+      if (replica != nullptr) replica->PrefetchForProcessing(depth);
     }
   }
 }

@@ -2,6 +2,7 @@
 // that batches all of their work into one sync and one frame per peer.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <queue>
 #include <utility>
@@ -10,9 +11,10 @@
 #include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
+#include "proto/health.pb.h"
 #include "raft/straggler_tracker.h"
 #include "replication/replicas/checkpointer.h"
-#include "replication/replicas/failover_timer.h"
+#include "replication/replicas/failover_scheduler.h"
 #include "replication/replicas/hosted_replica.h"
 #include "replication/replicas/outbox.h"
 #include "replication/transport/message_coding.h"
@@ -51,8 +53,9 @@ class ReplicaSet {
   HostedReplica* FindReplica(TabletId tablet_id) const;
   const ReplicaMap& replicas() const { return replicas_; }
 
-  // The servers that vote in the latest configuration of any replica.
-  absl::btree_set<ServerId> ListVoters() const;
+  // The servers that vote in the latest configuration of any replica. Replicas for which
+  // StateMachine::IsRetired() holds count only with `includes_retired`.
+  absl::btree_set<ServerId> ListVoters(bool includes_retired) const;
 
   // Requires that the tablet has no replica here. The caller stores its checkpoint.
   absl::StatusOr<HostedReplica*> AddReplica(std::unique_ptr<HostedReplica> replica,
@@ -83,9 +86,13 @@ class ReplicaSet {
 
   // The server is stopping. Also covers the replicas that are added later.
   void AvoidLeaderships();
-  // Likewise, for as long as the server is degraded.
-  void SetDegraded(bool is_degraded);
-  bool AvoidsLeaderships() const { return is_stopping_ || is_degraded_; }
+  // Likewise, for as long as the server is degraded, or reaches no quorum of its witnesses.
+  void SetDegradationReason(proto::Degradation::Reason reason);
+  proto::Degradation::Reason degradation_reason() const { return degradation_reason_; }
+  void SetCutOffFromWitnesses(bool is_cut_off);
+  bool AvoidsLeaderships() const {
+    return is_stopping_ || degradation_reason_ != proto::Degradation::NONE || is_cut_off_;
+  }
 
   void ScheduleProcessing(HostedReplica& replica);
 
@@ -100,9 +107,11 @@ class ReplicaSet {
  private:
   using Deadline = std::pair<MonotonicTime, TabletId>;
 
+  void StoreChildTombstone(TabletId tablet_id, HostedReplica* replica);
+  bool AwaitsLocalCreation(const MessageHeader& copy_request_header);
   void PostFlush();
   void ScheduleMemoryCheck();
-  void PrefetchScheduledReplicas(size_t first_position) const;
+  void PrefetchScheduledReplicas(size_t position);
   void ApplyCommandsInParallel();
   void ProcessReplica(HostedReplica& replica);
   void ScheduleDeadlineTimer();
@@ -119,7 +128,11 @@ class ReplicaSet {
   ReplicaMap replicas_;
   absl::flat_hash_map<TabletId, HostedReplica*> replica_index_;  // For lookups only.
   absl::flat_hash_map<TabletId, LogIndex> tombstones_;
+  absl::flat_hash_map<TabletId, MonotonicTime> creation_deadlines_;  // See AwaitsLocalCreation().
   std::vector<TabletId> scheduled_tablet_ids_;
+  // Element `depth` is the next replica for PrefetchForProcessing(depth), or null.
+  std::array<const HostedReplica*, HostedReplica::kPrefetchDepthCount> prefetched_replicas_{};
+  size_t prefetch_position_ = 0;  // The next one in `scheduled_tablet_ids_`.
   absl::btree_set<TabletId> deferred_tablet_ids_;
   // May hold outdated entries, which HostedReplica::queued_deadline() tells apart.
   std::priority_queue<Deadline, std::vector<Deadline>, std::greater<>> deadlines_;
@@ -131,8 +144,9 @@ class ReplicaSet {
   uint64_t paused_command_bytes_ = 0;
   bool is_flush_scheduled_ = false;
   bool is_stopping_ = false;
-  FailoverTimer failover_timer_{environment_.runtime};
-  bool is_degraded_ = false;
+  FailoverScheduler failover_scheduler_{environment_, *this};
+  proto::Degradation::Reason degradation_reason_ = proto::Degradation::NONE;
+  bool is_cut_off_ = false;
 };
 
 }  // namespace nyala::replication

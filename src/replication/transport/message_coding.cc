@@ -121,17 +121,18 @@ bool MessageReader::ReadNext(MessageHeader& header, raft::Message& message) {
 }
 
 void MessageReader::ReadEntries(raft::AppendRequest& request) {
-  entries_.clear();
+  auto& entries = entry_lists_[append_request_count_++ % entry_lists_.size()];
+  entries.clear();
   for (size_t count = reader_.ReadCount(); count > 0 && reader_.ok(); --count) {
-    raft::Entry& entry = entries_.emplace_back();
+    raft::Entry& entry = entries.emplace_back();
     entry.timestamp = reader_.ReadFixed<Timestamp>();
     DecodeEntryKind(reader_.ReadVarint(), entry);
     entry.term = Term(reader_.ReadVarint());
     const std::string_view payload = reader_.ReadLengthPrefixed();
     if (!payload.empty()) entry.payload = buffer_.Slice(payload);
-    if (!IsValidEntry(request.previous_index + entries_.size(), entry)) reader_.MarkFailed();
+    if (!IsValidEntry(request.previous_index + entries.size(), entry)) reader_.MarkFailed();
   }
-  request.entries = entries_;
+  request.entries = entries;
 }
 
 }  // namespace nyala::replication

@@ -1,9 +1,11 @@
 // The wire form of Raft messages and entries. See docs/formats/replication.md.
 #pragma once
 
+#include <array>
 #include <string>
 #include <vector>
 
+#include "absl/container/inlined_vector.h"
 #include "base/coding.h"
 #include "base/shared_buffer.h"
 #include "raft/configuration.h"
@@ -41,11 +43,13 @@ class MessageWriter {
 // Reads the messages of one frame from an untrusted peer.
 class MessageReader {
  public:
+  static constexpr size_t kValidMessageCount = 16;
+
   explicit MessageReader(SharedBuffer messages)
       : buffer_(std::move(messages)), reader_(buffer_.view()) {}
 
   // Returns false at the end, or at a malformed message. The entries of an AppendRequest are valid
-  // until the next call.
+  // while it is among the last kValidMessageCount messages.
   bool ReadNext(MessageHeader& header, raft::Message& message);
 
   bool ok() const { return reader_.ok(); }
@@ -55,7 +59,8 @@ class MessageReader {
 
   SharedBuffer buffer_;
   ByteReader reader_;
-  std::vector<raft::Entry> entries_;
+  std::array<absl::InlinedVector<raft::Entry, 1>, kValidMessageCount> entry_lists_;  // A ring.
+  size_t append_request_count_ = 0;
 };
 
 }  // namespace nyala::replication

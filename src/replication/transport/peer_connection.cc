@@ -10,6 +10,9 @@ namespace nyala::replication {
 namespace {
 
 constexpr size_t kTargetFrameBytes = 1 * kMiB;
+// A larger frame costs mostly by its bytes.
+constexpr size_t kMaxHeldBytes = 16 * kKiB;
+constexpr Duration kMaxHoldDuration = 1ms;
 constexpr Duration kMinDialDelay = 2ms;
 constexpr Duration kMaxDialDelay = 500ms;
 constexpr Duration kUnusedTimeout = 5s;
@@ -207,6 +210,7 @@ void PeerConnection::OnFrame(const SharedBuffer& body) {
   const auto channel = static_cast<Channel>(header.channel);
   const std::string_view payload = reader.remaining();
   const MonotonicTime now = last_received_time_ = environment_.GetTime();
+  transport_.last_received_time_ = now;
   dial_delay_ = {};
   if ((header.flags & FrameHeader::kNeedsConnection) != 0) last_used_time_ = now;
   is_disk_full_ = (header.flags & FrameHeader::kIsDiskFull) != 0;
@@ -215,7 +219,9 @@ void PeerConnection::OnFrame(const SharedBuffer& body) {
   session_->echo_offset = std::min(session_->echo_offset.value_or(echo_offset), echo_offset);
   environment_.hybrid_clock.ObserveTimestamp(header.timestamp);
   clock_offset_ = Duration(header.wall_time_nanos - now.time_since_epoch().count());
-  const Duration queueing_delay = delay_estimator_.MeasureDelay(clock_offset_, now);
+  // The frames of a write round arrive together and wait for its next step, which is no congestion.
+  const Duration queueing_delay = std::max<Duration>(
+      delay_estimator_.MeasureDelay(clock_offset_, now) - environment_.rounds.interval() / 4, 0s);
   if (!is_degraded_) transport_.frame_pacer_.RecordFrame(queueing_delay, body.size());
 
   TransportCallbacks& callbacks = transport_.callbacks_;
@@ -276,6 +282,7 @@ void PeerConnection::Send(const MessageHeader& header, const raft::Message& mess
     return;
   }
   session_->outgoing.Write(header, message);
+  session_->has_only_appends &= std::holds_alternative<raft::AppendRequest>(message);
   if (session_->outgoing.size() >= kTargetFrameBytes) QueueRaftFrame();
 }
 
@@ -297,6 +304,7 @@ void PeerConnection::QueueRaftFrame() {
   std::vector<SharedBuffer> pieces;
   session_->sent_bytes += session_->outgoing.size();
   session_->outgoing.MovePiecesTo(pieces);
+  session_->has_only_appends = true;
   QueueFrame(Channel::kRaft, std::move(pieces));
 }
 
@@ -336,6 +344,15 @@ void PeerConnection::QueueFrame(Channel channel, std::vector<SharedBuffer> piece
   session_->reported_synced_bytes = session_->synced_bytes;
   connection_->QueueFrame(rpc::FrameType::kPeerMessages, prefix, std::move(pieces));
   has_unflushed_frames_ = true;
+}
+
+// New entries need this server's next sync anyway, so as in Nagle's algorithm a peer gets only one
+// small frame of them during a sync. See journal/decisions/separate-clients.md.
+MonotonicTime PeerConnection::GetNextFrameTime(MonotonicTime sync_start_time) const {
+  if (!has_queued_messages()) return last_sent_time_;
+  const bool awaits_sync = last_sent_time_ >= sync_start_time && session_->has_only_appends &&
+                           session_->outgoing.size() <= kMaxHeldBytes && !has_unflushed_frames_;
+  return last_sent_time_ + std::max(peer_frame_interval_, awaits_sync ? kMaxHoldDuration : 0s);
 }
 
 void PeerConnection::Flush() {

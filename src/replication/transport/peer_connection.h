@@ -68,11 +68,9 @@ class PeerConnection {
   // Writes the queued messages, and returns credit for received bytes that are now synced.
   void Flush();
 
-  // When the peer's own frame interval allows the queued Raft messages. In the past if there are
-  // none.
-  MonotonicTime GetNextFrameTime() const {
-    return last_sent_time_ + (has_queued_messages() ? peer_frame_interval_ : Duration());
-  }
+  // When the queued Raft messages should be sent. In the past if there are none. `sync_start_time`
+  // is that of the log's sync in progress, or the maximum.
+  MonotonicTime GetNextFrameTime(MonotonicTime sync_start_time) const;
   bool has_queued_messages() const { return session_ && session_->outgoing.size() > 0; }
 
   // Applies to the frames from now on.
@@ -105,6 +103,7 @@ class PeerConnection {
   // The state of one connection whose hellos have been exchanged.
   struct Session {
     MessageWriter outgoing;
+    bool has_only_appends = true;  // In `outgoing`.
     // Flow control, in cumulative message bytes.
     uint64_t sent_bytes = 0;
     uint64_t credited_bytes = 0;

@@ -196,16 +196,21 @@ void PeerTransport::SyncAndFlush() {
   const MonotonicTime deadline =
       round_ ? round_->deadline : std::max(next_work_time, GetNextRoundTime());
   if (flush_timer_.is_pending() && flush_timer_.deadline() == deadline) return;
-  if (!round_) environment_.runtime.metrics.CountEvent("peer_delayed_flushes_total");
+  const bool awaits_sync =
+      round_ || (frame_pacer_.GetInterval() == 0s && log_.file_log().GetSyncDuration() > 0s);
+  if (!awaits_sync) environment_.runtime.metrics.CountEvent("peer_delayed_flushes_total");
   flush_timer_.Start(deadline, [this] { SyncAndFlush(); });
 }
 
 // A peer whose frames queue longer than this server's is left out of some rounds.
 MonotonicTime PeerTransport::FlushDueConnections(MonotonicTime now) {
   const Duration interval = frame_pacer_.GetInterval();
+  const Duration sync_duration = log_.file_log().GetSyncDuration();
+  const MonotonicTime sync_start_time =
+      sync_duration > 0s ? environment_.GetTime() - sync_duration : MonotonicTime::max();
   MonotonicTime next_due_time = MonotonicTime::max();
   for (const auto& [server_id, connection] : connections_) {
-    const MonotonicTime due_time = connection->GetNextFrameTime() - interval;
+    const MonotonicTime due_time = connection->GetNextFrameTime(sync_start_time) - interval;
     if (now >= due_time) {
       connection->Flush();
     } else {

@@ -83,6 +83,9 @@ class PeerTransport {
   void ExpediteSync() { is_sync_urgent_ = true; }
   const FramePacer& frame_pacer() const { return frame_pacer_; }
 
+  // Of the last frame from any peer. It spares the handlers of its messages a reading of the clock.
+  MonotonicTime last_received_time() const { return last_received_time_; }
+
  private:
   friend class PeerConnection;
   using ControlHandler = absl::AnyInvocable<bool(ServerId, std::string_view)>;
@@ -117,6 +120,7 @@ class PeerTransport {
   Metric& sent_frame_counter_ = environment_.runtime.metrics.GetMetric("peer_frames_sent_total");
   Timer flush_timer_;
   std::optional<Round> round_;  // Set while its frames wait for its sync.
+  MonotonicTime last_received_time_;
   MonotonicTime next_full_round_time_;
   MonotonicTime next_urgent_round_time_;
   MonotonicTime failover_end_time_;

@@ -50,7 +50,9 @@ bool Activation::HavePeersChecked() const {
       return false;
     }
   }
-  return rule_ == ActivationRule::kReachablePeers || ListUnconfirmedVoters().empty();
+  // No repair removes a lost server from a retired tablet. AwaitsVoters() still counts its voters.
+  return rule_ == ActivationRule::kReachablePeers ||
+         ListUnconfirmedVoters(/*includes_retired=*/false).empty();
 }
 
 // A quorum of witnesses exposes a rollback only if none of them has lost data too. One missing
@@ -81,7 +83,7 @@ void Activation::QueryMasterConfiguration() {
   };
   proto::GetServerStatusRequest request;
   request.set_include_replicas(true);
-  for (const ServerId server_id : list_voters_()) {
+  for (const ServerId server_id : list_voters_(/*includes_retired=*/true)) {
     if (!confirming_peer_ids_.contains(server_id)) continue;
     environment_.rpc_client.Call<proto::GetServerStatusResponse>(
         {server_state_.GetAddress(server_id), server_state_.cluster_id(), server_id,
@@ -115,8 +117,8 @@ void Activation::UpdateActivation() {
 
 // Only the latest configurations count: after a start, an applied one may still name a server that
 // was replaced long ago.
-absl::btree_set<ServerId> Activation::ListUnconfirmedVoters() const {
-  absl::btree_set<ServerId> server_ids = list_voters_();
+absl::btree_set<ServerId> Activation::ListUnconfirmedVoters(bool includes_retired) const {
+  absl::btree_set<ServerId> server_ids = list_voters_(includes_retired);
   absl::erase_if(server_ids, [&](ServerId server_id) {
     return server_id == server_state_.server_id() || confirming_peer_ids_.contains(server_id);
   });
@@ -125,7 +127,7 @@ absl::btree_set<ServerId> Activation::ListUnconfirmedVoters() const {
 
 // A voter is also lost if another server answers at its address.
 absl::btree_set<ServerId> Activation::ListAwaitedVoters() const {
-  absl::btree_set<ServerId> server_ids = ListUnconfirmedVoters();
+  absl::btree_set<ServerId> server_ids = ListUnconfirmedVoters(/*includes_retired=*/true);
   absl::erase_if(server_ids, [&](ServerId server_id) {
     const auto found = transport_.connections().find(server_id);
     const ServerId responder_id =

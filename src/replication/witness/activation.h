@@ -16,8 +16,8 @@ enum class ActivationRule : uint8_t { kNotAllowed, kAllPeers, kReachablePeers };
 
 class Activation {
  public:
-  // Returns the servers that vote in the latest configuration of any local replica.
-  using VoterLister = absl::AnyInvocable<absl::btree_set<ServerId>() const>;
+  // See ReplicaSet::ListVoters().
+  using VoterLister = absl::AnyInvocable<absl::btree_set<ServerId>(bool includes_retired) const>;
   // On a master, returns the index of the catalog's latest configuration, or 0 without a replica.
   using IndexGetter = absl::AnyInvocable<LogIndex() const>;
 
@@ -45,7 +45,7 @@ class Activation {
 
  private:
   bool HavePeersChecked() const;
-  absl::btree_set<ServerId> ListUnconfirmedVoters() const;
+  absl::btree_set<ServerId> ListUnconfirmedVoters(bool includes_retired) const;
   absl::btree_set<ServerId> ListAwaitedVoters() const;
   bool AwaitsVoters() const;
   void QueryMasterConfiguration();

@@ -145,6 +145,30 @@ bool PositionPublisher::CanCompleteChange(const absl::btree_set<ServerId>& respo
   return members.empty() || GetWitnessedOffset(GetStatesOfResponders(members, responder_ids)) != 0;
 }
 
+absl::btree_set<ServerId> PositionPublisher::ListLateWitnesses(Duration delay) const {
+  const MonotonicTime max_call_time = environment_.GetTime() - delay;
+  absl::btree_set<ServerId> witness_ids;
+  for (const auto& [witness_id, link] : links_) {
+    const bool has_open_call = link->open_call_count + link->open_check_count > 0;
+    if (link->failure_start_time || (has_open_call && link->wait_start_time <= max_call_time)) {
+      witness_ids.insert(witness_id);
+    }
+  }
+  return witness_ids;
+}
+
+bool PositionPublisher::HasQuorumWithout(const absl::btree_set<ServerId>& witness_ids) const {
+  absl::btree_set<ServerId> responder_ids;
+  for (const auto& [witness_id, link] : links_) {
+    if (!witness_ids.contains(witness_id)) responder_ids.insert(witness_id);
+  }
+  const auto has_quorum = [&](const MemberList& members) {
+    return members.empty() ||
+           GetWitnessedOffset(GetStatesOfResponders(members, responder_ids)) != 0;
+  };
+  return has_quorum(configuration().members()) && has_quorum(configuration().previous_members());
+}
+
 std::string PositionPublisher::DescribeMissingQuorum() const {
   absl::btree_set<ServerId> responder_ids;
   absl::btree_set<ServerId> missing_ids;
@@ -290,6 +314,7 @@ void PositionPublisher::CallWitness(ServerId witness_id, Link& link) {
   request.mutable_boot_history()->mutable_positions()->rbegin()->set_offset(link.sent_offset);
   link.sent_check = requested_check_;
   link.last_call_time = environment_.GetTime();
+  if (link.open_call_count + link.open_check_count == 0) link.wait_start_time = link.last_call_time;
   ++open_count;
   environment_.rpc_client.Call<proto::WitnessResponse>(
       {.address = server_state_.GetAddress(witness_id),
@@ -301,6 +326,7 @@ void PositionPublisher::CallWitness(ServerId witness_id, Link& link) {
        was_confirmed = server_state_.is_boot_confirmed()](const auto& reply) {
         --open_count;
         const MonotonicTime now = environment_.GetTime();
+        link->wait_start_time = now;
         if (reply.ok() && AcceptResponse(witness_id, *link, reply->message, was_confirmed)) {
           link->answered_offset = std::max(link->answered_offset, offset);
           link->answered_check = std::max(link->answered_check, check);

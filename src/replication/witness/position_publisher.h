@@ -47,6 +47,12 @@ class PositionPublisher {
   // empty.
   bool CanCompleteChange(const absl::btree_set<ServerId>& responder_ids) const;
 
+  // Those whose last call has failed, or that have answered no open call for `delay`.
+  absl::btree_set<ServerId> ListLateWitnesses(Duration delay) const;
+
+  // Whether the other witnesses can witness a position.
+  bool HasQuorumWithout(const absl::btree_set<ServerId>& witness_ids) const;
+
   // After a long pause or a clock jump, this process may have resumed from an old memory image. It
   // then awaits reconfirmation, until its witnesses have compared its position with theirs. If they
   // stay silent, it serves again without them, and so counts only in large quorums.
@@ -105,6 +111,7 @@ class PositionPublisher {
     int open_call_count = 0;
     int open_check_count = 0;  // Calls that repeat a position. They must not delay a new one.
     MonotonicTime last_call_time;
+    MonotonicTime wait_start_time;  // Calls have been open since then, and none has ended.
     std::optional<MonotonicTime> last_answer_time;
     std::optional<MonotonicTime> failure_start_time;
     std::optional<Duration> clock_offset;  // Of the last answer, if it counts; see ClockEstimator.

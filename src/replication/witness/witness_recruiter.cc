@@ -17,6 +17,8 @@ constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kProbeTimeout = 1s;
 // Of peers, and of all known servers. A witness that is a peer is syncing its log anyway.
 constexpr size_t kSampleSize = 8;
+// This many have every kind of quorum without any one of them.
+constexpr size_t kSufficientWitnessCount = 4;
 
 }  // namespace
 
@@ -43,7 +45,7 @@ bool WitnessRecruiter::HasFoundNoWitness() const {
 
 proto::WitnessStatus WitnessRecruiter::GetStatus() const {
   proto::WitnessStatus status;
-  status.set_is_changing(!publisher_.IsChangeComplete());
+  status.set_is_changing(!publisher_.IsChangeComplete() && !is_change_optional_);
   status.set_known_server_count(known_server_count_);
   for (const auto& member : server_state_.witness_configuration().members()) {
     const ServerId server_id(member.server_id());
@@ -262,6 +264,12 @@ void WitnessRecruiter::FinishProbes() {
       absl::StrJoin(selected, ", ", [](std::string* text, const WitnessCandidate& witness) {
         text->append(witness.address);
       }));
+  is_change_optional_ =
+      publisher_.IsChangeComplete() &&
+      std::min<size_t>(members.size(), selected.size()) >= kSufficientWitnessCount &&
+      std::ranges::all_of(members, [&](const auto& member) {
+        return responder_ids.contains(ServerId(member.server_id()));
+      });
   publisher_.ChangeWitnesses(std::move(new_members));
 }
 

@@ -58,6 +58,8 @@ class WitnessRecruiter {
   std::optional<Duration> retry_delay_;  // Set while a candidate is joining the cluster.
   size_t probed_address_count_ = 0;      // The number of known addresses at the last probes.
   size_t known_server_count_ = 0;        // See WitnessStatus.known_server_count.
+  // The witnesses before and after the last change each tolerate one more failure.
+  bool is_change_optional_ = false;
 };
 
 }  // namespace nyala::replication

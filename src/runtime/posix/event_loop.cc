@@ -3,9 +3,6 @@
 #include <cmath>
 #include <thread>
 
-#include <boost/asio/executor_work_guard.hpp>
-#include <boost/asio/post.hpp>
-
 #include "absl/container/inlined_vector.h"
 #include "runtime/posix/parallel_run.h"
 
@@ -24,13 +21,18 @@ constexpr std::chrono::duration<double> kMeanLoadPeriod = 200ms;
 
 }  // namespace
 
-EventLoop::EventLoop(const PosixRuntimeOptions& options)
+EventLoop::EventLoop(const PosixRuntimeOptions& options, Logger& logger, Metrics& metrics)
     : reply_poll_timeout_(options.reply_poll_timeout),
       offload_thread_count_(options.offload_thread_count),
       min_offload_busy_percent_(options.min_offload_busy_percent),
+      slow_iteration_log_(logger, metrics.GetMetric("slow_loop_iterations_total"),
+                          "event loop iteration"),
       worker_pools_{{
           {*this, {"nyala-log", 1, 0, options.worker_idle_timeout}},
           {*this, {"nyala-read", options.read_thread_count, 0, options.worker_idle_timeout}},
+          {*this,
+           {"nyala-bulk-read", options.bulk_read_thread_count, kBackgroundNiceIncrement,
+            options.worker_idle_timeout}},
           {*this,
            {"nyala-scan", options.scan_thread_count, kScanNiceIncrement,
             options.worker_idle_timeout}},
@@ -38,7 +40,10 @@ EventLoop::EventLoop(const PosixRuntimeOptions& options)
            {"nyala-backgrnd", options.background_thread_count, kBackgroundNiceIncrement,
             options.worker_idle_timeout}},
           {*this,
-           {"nyala-copy", options.background_thread_count, kBackgroundNiceIncrement,
+           {"nyala-flush", options.transfer_thread_count, kBackgroundNiceIncrement,
+            options.worker_idle_timeout}},
+          {*this,
+           {"nyala-copy", options.transfer_thread_count, kBackgroundNiceIncrement,
             options.worker_idle_timeout}},
           {*this, {"nyala-offload", options.offload_thread_count, 0, options.worker_idle_timeout}},
       }} {}
@@ -48,11 +53,9 @@ void EventLoop::Post(Task task) {
   posted_tasks_.push_back(std::move(task));
   const bool needs_wake_up = std::exchange(needs_wake_up_, false);
   lock.unlock();
-  if (needs_wake_up) boost::asio::post(io_context_, [] {});
+  if (needs_wake_up) poller_.WakeUp();
 }
 
-// While the loop sleeps, Asio's handlers touch only `io_tasks_` and `wake_up_time_`, and no task
-// uses those.
 void EventLoop::RunOrPost(Task task) {
   std::unique_lock lock(mutex_);
   if (!std::exchange(needs_wake_up_, false)) {
@@ -68,7 +71,7 @@ void EventLoop::RunOrPost(Task task) {
       RunTasks(tasks);
     }
   }
-  boost::asio::post(io_context_, [] {});
+  poller_.WakeUp();
 }
 
 TimerId EventLoop::ScheduleTimer(MonotonicTime deadline, Task task) {
@@ -127,6 +130,11 @@ Duration EventLoop::ReadProcessorWaitTime() {
 void EventLoop::UpdateLoad(MonotonicTime now) {
   const Duration period = now - load_period_start_;
   if (period < kLoadPeriod) return;
+  // A period ends with its first long iteration, and includes less than kLoadPeriod before that.
+  const ThreadUsage earlier_usage =
+      std::exchange(thread_usage_, ThreadUsage::MeasureCurrentThread());
+  slow_iteration_log_.RecordOperation(
+      period - idle_duration_, now, [&] { return thread_usage_.DescribeIncrease(earlier_usage); });
   const double busy_percent = ComputeBusyPercent(period);
   is_saturated_ = busy_percent >= min_offload_busy_percent_;
   is_mostly_idle_ = busy_percent < kMaxPollingBusyPercent;
@@ -136,17 +144,22 @@ void EventLoop::UpdateLoad(MonotonicTime now) {
 }
 
 void EventLoop::Run() {
-  const auto work_guard = boost::asio::make_work_guard(io_context_);
   std::vector<Task> posted_tasks;
   std::vector<Task> after_io_tasks;
   load_period_start_ = std::chrono::steady_clock::now();
+  thread_usage_ = ThreadUsage::MeasureCurrentThread();
   while (!is_stopped_) {
-    if (after_io_tasks_.empty()) WaitForEvent();
+    poller_.ReserveEvents();
+    const bool has_polled = after_io_tasks_.empty() && WaitForEvent();
     after_io_tasks.swap(after_io_tasks_);
     const MonotonicTime now = std::chrono::steady_clock::now();
     UpdateLoad(now);
-    io_context_.poll();
-    RunTasks(io_tasks_);
+    // The process may have been paused since the wait, and timeouts must see what has arrived.
+    if (!has_polled || !after_io_tasks.empty() || GetNextTimerDeadline() <= now) poller_.Poll();
+    poller_.DispatchEvents([this] {
+      if (!is_stopped_) ReportProgress();
+      return !is_stopped_;
+    });
     {
       const std::lock_guard lock(mutex_);
       posted_tasks.swap(posted_tasks_);
@@ -160,48 +173,66 @@ void EventLoop::Run() {
 
 void EventLoop::Stop() {
   is_stopped_ = true;
-  io_context_.stop();
+  poller_.WakeUp();
 }
 
-void EventLoop::WaitForEvent() {
-  // Arming is a system call, so a wake-up time that has become too early is left as it is.
-  if (!timers_.empty() && timers_.begin()->first.first < wake_up_time_) {
-    wake_up_time_ = timers_.begin()->first.first;
-    wake_up_timer_.expires_at(wake_up_time_);
-    wake_up_timer_.async_wait([this](const boost::system::error_code& error) {
-      if (!error) wake_up_time_ = MonotonicTime::max();
-    });
-  }
-  if (std::exchange(is_reply_expected_, false) && PollForReply()) return;
+void EventLoop::CoalesceWakeUps(Duration interval, MonotonicTime end_time) {
+  coalescing_interval_ = interval;
+  coalescing_end_time_ = end_time;
+  earliest_wake_up_time_ = std::chrono::steady_clock::now() + interval;
+}
+
+// No socket or thread can end this sleep, so none pays for a wake-up. Returns whether it has slept.
+bool EventLoop::SleepForCoalescing() {
+  if (earliest_wake_up_time_ >= coalescing_end_time_) return false;
+  const MonotonicTime start_time = std::chrono::steady_clock::now();
+  std::this_thread::sleep_until(earliest_wake_up_time_);
+  const MonotonicTime end_time = std::chrono::steady_clock::now();
+  idle_duration_ += end_time - start_time;
+  earliest_wake_up_time_ = end_time + coalescing_interval_;
+  return true;
+}
+
+MonotonicTime EventLoop::GetNextTimerDeadline() const {
+  return timers_.empty() ? MonotonicTime::max() : timers_.begin()->first.first;
+}
+
+// Returns whether it has polled the sockets last.
+bool EventLoop::WaitForEvent() {
+  if (SleepForCoalescing()) return false;
+  if (std::exchange(is_reply_expected_, false) && PollForReply()) return true;
+  const MonotonicTime wait_start = std::chrono::steady_clock::now();
+  if (GetNextTimerDeadline() <= wait_start) return false;
+  poller_.WakeUpAt(GetNextTimerDeadline());
   std::unique_lock lock(mutex_);
-  if (!posted_tasks_.empty()) return;
+  // A poll may have consumed the wake-up of Stop().
+  if (!posted_tasks_.empty() || is_stopped_) return false;
   needs_wake_up_ = true;
   lock.unlock();
-  const MonotonicTime wait_start = std::chrono::steady_clock::now();
-  io_context_.run_one();
+  poller_.Wait();
   idle_duration_ += std::chrono::steady_clock::now() - wait_start;
   lock.lock();
   needs_wake_up_ = false;
   lock.unlock();
   const std::lock_guard wait_for_caller(caller_mutex_);
+  return true;
 }
 
-// Returns whether the loop may have work. Any socket event counts as the reply.
+// Returns whether the loop has work. Any socket event counts as the reply.
 bool EventLoop::PollForReply() {
   if (reply_poll_timeout_ == Duration::zero() || !is_mostly_idle_ || !reply_poller_.StartWait()) {
     return false;
   }
   const MonotonicTime deadline = std::chrono::steady_clock::now() + reply_poll_timeout_;
-  // Moving the wake-up timer also runs a handler, which queues no task.
-  for (bool has_run_handler = false;;) {
+  while (true) {
     // The thread that will reply may be waiting for this core.
     std::this_thread::yield();
-    has_run_handler |= io_context_.poll() > 0;
+    const bool has_event = poller_.Poll();
     if (std::chrono::steady_clock::now() >= deadline) {
       reply_poller_.RecordTimeout();
-      return has_run_handler;
+      return has_event;
     }
-    if (!io_tasks_.empty()) {
+    if (has_event) {
       reply_poller_.RecordReply();
       return true;
     }

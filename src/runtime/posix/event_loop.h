@@ -9,24 +9,24 @@
 #include <utility>
 #include <vector>
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/steady_timer.hpp>
-
 #include "absl/container/btree_map.h"
 #include "absl/container/flat_hash_map.h"
 #include "runtime/executor.h"
+#include "runtime/posix/poller.h"
 #include "runtime/posix/posix_runtime.h"
 #include "runtime/posix/reply_poller.h"
+#include "runtime/posix/thread_usage.h"
 #include "runtime/posix/worker_pool.h"
+#include "runtime/slow_operation_log.h"
 
 namespace nyala::posix {
 
-// An iteration polls all sockets, then runs the I/O tasks, the posted tasks, the timers that were
+// An iteration polls all sockets, then runs their callbacks, the posted tasks, the timers that were
 // due before the poll, and the RunAfterIo() tasks that were queued before the poll. Tasks queued
 // meanwhile wait for the next iteration, so no source of work starves another.
 class EventLoop final : public Executor {
  public:
-  explicit EventLoop(const PosixRuntimeOptions& options);
+  EventLoop(const PosixRuntimeOptions& options, Logger& logger, Metrics& metrics);
 
   bool IsRunning() const override { return !is_stopped_; }
   void Post(Task task) override;
@@ -43,6 +43,7 @@ class EventLoop final : public Executor {
   Duration ReadProcessorWaitTime() override;
 
   void ExpectReply() override { is_reply_expected_ = true; }
+  void CoalesceWakeUps(Duration interval, MonotonicTime end_time) override;
 
   bool ShouldOffload() const { return is_saturated_ && offload_thread_count_ > 0; }
 
@@ -59,20 +60,12 @@ class EventLoop final : public Executor {
   // Waits for running work, and destroys the tasks that have not run. Precedes the destructor.
   void Shutdown();
 
-  boost::asio::io_context& io_context() { return io_context_; }
-
-  // Wraps an Asio completion handler, so that it runs as an I/O task after the poll. A handler that
-  // ran inside the poll and started its next operation could keep the poll from returning.
-  template <typename Handler>
-  auto DeferHandler(Handler handler) {
-    return [this, handler = std::move(handler)](auto... results) mutable {
-      io_tasks_.push_back(
-          [handler = std::move(handler), results...]() mutable { handler(results...); });
-    };
-  }
+  Poller& poller() { return poller_; }
 
  private:
-  void WaitForEvent();
+  MonotonicTime GetNextTimerDeadline() const;
+  bool WaitForEvent();
+  bool SleepForCoalescing();
   bool PollForReply();
   double ComputeBusyPercent(Duration period) const;
   double ComputeMeanBusyPercent(Duration period) const;
@@ -81,9 +74,8 @@ class EventLoop final : public Executor {
   void RunTimers(MonotonicTime now);
   Task TakeTimer(TimerId timer_id);
 
-  boost::asio::io_context io_context_{1};
+  Poller poller_;
   std::atomic<bool> is_stopped_ = false;
-  std::vector<Task> io_tasks_;
   std::vector<Task> after_io_tasks_;
 
   std::mutex mutex_;
@@ -97,22 +89,26 @@ class EventLoop final : public Executor {
   ReplyPoller reply_poller_;
   bool is_reply_expected_ = false;
 
+  Duration coalescing_interval_{};
+  MonotonicTime coalescing_end_time_;
+  MonotonicTime earliest_wake_up_time_;
+
   absl::btree_map<std::pair<MonotonicTime, TimerId>, Task> timers_;
   absl::flat_hash_map<TimerId, MonotonicTime> timer_deadlines_;
   uint64_t next_timer_id_ = 1;
-  boost::asio::steady_timer wake_up_timer_{io_context_};
-  MonotonicTime wake_up_time_ = MonotonicTime::max();  // The maximum if it is not armed.
 
   const uint32_t offload_thread_count_;
   const int min_offload_busy_percent_;
   MonotonicTime load_period_start_;
   Duration idle_duration_{};  // Since `load_period_start_`.
+  ThreadUsage thread_usage_;  // At `load_period_start_`.
+  SlowOperationLog slow_iteration_log_;
   double mean_busy_percent_ = 0;
   bool is_saturated_ = false;
   bool is_mostly_idle_ = true;
   std::ifstream scheduler_statistics_;  // Of the loop's thread. Opened at its first use.
 
-  std::array<WorkerPool, 6> worker_pools_;  // By WorkQueue, then the offload threads.
+  std::array<WorkerPool, 8> worker_pools_;  // By WorkQueue, then the offload threads.
 };
 
 }  // namespace nyala::posix

@@ -1,6 +1,7 @@
 #include "runtime/posix/posix_file_system.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
@@ -92,6 +93,15 @@ class PosixFile final : public File {
       target = target.subspan(count);
     }
     return absl::OkStatus();
+  }
+
+  bool ReadOrPrefetch(uint64_t offset, std::span<char> target) override {
+    if (is_direct_) return false;
+    const iovec vector{target.data(), target.size()};
+    const auto start = static_cast<off_t>(offset);
+    if (preadv2(descriptor_, &vector, 1, start, RWF_NOWAIT) == std::ssize(target)) return true;
+    posix_fadvise(descriptor_, start, std::ssize(target), POSIX_FADV_WILLNEED);
+    return false;
   }
 
   absl::Status Write(uint64_t offset, std::span<const std::string_view> pieces) override {
@@ -264,6 +274,14 @@ class PosixFileSystem final : public FileSystem {
         fsync(descriptor) == 0 ? absl::OkStatus() : MakeError(errno, "sync", path);
     close(descriptor);
     return status;
+  }
+
+  // A quarter of the descriptors that incoming connections cannot take.
+  size_t GetMaxCachedFileCount() const override {
+    constexpr rlim_t kMaxCachedFileCount = 4096;
+    rlimit limit{};
+    if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return FileSystem::GetMaxCachedFileCount();
+    return std::min(limit.rlim_cur / 16, kMaxCachedFileCount);
   }
 
   absl::StatusOr<DiskSpace> GetDiskSpace(const std::string& path) override {

@@ -8,8 +8,6 @@
 #include <csignal>
 #include <optional>
 
-#include <boost/asio/posix/stream_descriptor.hpp>
-
 #include "base/check.h"
 #include "runtime/posix/event_loop.h"
 #include "runtime/posix/posix_file_system.h"
@@ -46,14 +44,15 @@ class SystemRandom final : public Random {
   size_t remaining_count_ = 0;
 };
 
-class AsioRuntime final : public PosixRuntime, private Process {
+class EpollRuntime final : public PosixRuntime, private Process {
  public:
-  explicit AsioRuntime(const PosixRuntimeOptions& options)
-      : logger_(CreateStderrLogger(options.log_level)), loop_(options) {}
+  explicit EpollRuntime(const PosixRuntimeOptions& options)
+      : logger_(CreateStderrLogger(options.log_level)), loop_(options, *logger_, metrics_) {}
 
-  ~AsioRuntime() override { DestroyTasks(); }
+  ~EpollRuntime() override { DestroyTasks(); }
 
   absl::Status CreateNetwork(const std::string& certificate_directory, bool discards_unsent_bytes) {
+    NYALA_RETURN_IF_ERROR(loop_.poller().status());
     network_ = CreateTcpNetwork(loop_, *logger_, metrics_, discards_unsent_bytes);
     if (!certificate_directory.empty()) {
       NYALA_ASSIGN_OR_RETURN(network_, CreateTlsNetwork(std::move(network_), certificate_directory,
@@ -83,10 +82,8 @@ class AsioRuntime final : public PosixRuntime, private Process {
     sigaddset(&signals, SIGTERM);
     sigaddset(&signals, SIGINT);
     pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-    const int descriptor = signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC);
-    NYALA_CHECK(descriptor >= 0, "signalfd: errno ", errno);
-    signals_.emplace(loop_.io_context(), descriptor);
-    WaitForSignal();
+    signals_.Exchange(Descriptor(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC)));
+    NYALA_CHECK(signals_.is_valid() && signals_.Watch(EPOLLIN), "signalfd: errno ", errno);
   }
 
  private:
@@ -107,17 +104,10 @@ class AsioRuntime final : public PosixRuntime, private Process {
     Stop();
   }
 
-  void WaitForSignal() {
-    signals_->async_wait(boost::asio::posix::descriptor_base::wait_read,
-                         loop_.DeferHandler([this](boost::system::error_code error) {
-                           if (error) return;
-                           WaitForSignal();
-                           // Only this task consumes a signal, so a loop that stops first leaves it
-                           // pending.
-                           signalfd_siginfo signal{};
-                           while (read(signals_->native_handle(), &signal, sizeof(signal)) > 0)
-                             on_signal_();
-                         }));
+  // Only this task consumes a signal, so a loop that stops first leaves it pending.
+  void ReadSignals() {
+    signalfd_siginfo signal{};
+    while (read(signals_.number(), &signal, sizeof(signal)) > 0) on_signal_();
   }
 
   SystemClock clock_;
@@ -129,7 +119,7 @@ class AsioRuntime final : public PosixRuntime, private Process {
   const std::unique_ptr<Scheduler> scheduler_ = Scheduler::Create(clock_, loop_, metrics_);
   std::unique_ptr<Network> network_;
   std::optional<Runtime> runtime_;
-  std::optional<boost::asio::posix::stream_descriptor> signals_;
+  WatchedDescriptor signals_{loop_.poller(), [this](uint32_t) { ReadSignals(); }};
   Task on_signal_;
   RunResult result_;
 };
@@ -138,12 +128,7 @@ class AsioRuntime final : public PosixRuntime, private Process {
 
 absl::StatusOr<std::unique_ptr<PosixRuntime>> PosixRuntime::Create(
     const PosixRuntimeOptions& options) {
-  std::unique_ptr<AsioRuntime> runtime;
-  try {
-    runtime = std::make_unique<AsioRuntime>(options);
-  } catch (const boost::system::system_error& error) {
-    return absl::ErrnoToStatus(error.code().value(), "cannot create the event loop");
-  }
+  auto runtime = std::make_unique<EpollRuntime>(options);
   NYALA_RETURN_IF_ERROR(
       runtime->CreateNetwork(options.certificate_directory, options.discards_unsent_bytes));
   return runtime;

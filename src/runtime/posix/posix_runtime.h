@@ -13,9 +13,11 @@ namespace nyala::posix {
 struct PosixRuntimeOptions {
   // Upper bounds. A worker thread starts when work needs it, and exits after `worker_idle_timeout`.
   int read_thread_count = 2;
+  int bulk_read_thread_count = 2;
   int scan_thread_count = 1;
   int background_thread_count = 2;
-  int offload_thread_count = 0;  // For Executor::RunInParallel(), and for socket writes.
+  int transfer_thread_count = 2;  // For each of WorkQueue::kFlush and WorkQueue::kCopy.
+  int offload_thread_count = 0;   // For Executor::RunInParallel(), and for socket writes.
   Duration worker_idle_timeout = 5s;
 
   // For Executor::IsSaturated(). At 50, a loop that is 76% busy spends 7 to 15% more CPU per row.

@@ -1,18 +1,23 @@
 #include "runtime/posix/tcp_connector.h"
 
-#include <fcntl.h>
-
+#include <cerrno>
 #include <utility>
 
 #include "absl/strings/str_cat.h"
+#include "runtime/posix/sockets.h"
 
 namespace nyala::posix {
 namespace {
 
-using boost::asio::ip::tcp;
-
 // The minimum that RFC 8305 recommends, since callers give up on a silent server after 400 ms.
 constexpr Duration kAttemptDelay = 100ms;
+
+int TakeSocketError(int descriptor) {
+  int error_number = 0;
+  socklen_t size = sizeof(error_number);
+  return getsockopt(descriptor, SOL_SOCKET, SO_ERROR, &error_number, &size) == 0 ? error_number
+                                                                                 : errno;
+}
 
 }  // namespace
 
@@ -42,35 +47,39 @@ void TcpConnector::HandleAddresses(absl::StatusOr<IpAddresses> addresses) {
 void TcpConnector::StartNextAttempt() {
   const size_t index = attempts_.size();
   if (index > 0) resolver_.DemoteAddress(target_.host, addresses_[index - 1]);
-  Socket& socket = attempts_.emplace_back(loop_.io_context());
-  socket.async_connect(
-      tcp::endpoint(addresses_[index], target_.port),
-      loop_.DeferHandler([weak = weak_from_this(), index](boost::system::error_code error) {
-        if (const auto self = weak.lock()) self->HandleAttemptResult(index, error);
-      }));
-  if (socket.is_open()) fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+  WatchedDescriptor& socket = attempts_.emplace_back(loop_.poller(), [this, index](uint32_t) {
+    shared_from_this()->HandleAttemptResult(index, TakeSocketError(attempts_[index].number()));
+  });
+  const Endpoint endpoint(addresses_[index], target_.port);
+  socket.Exchange(OpenSocket(endpoint));
+  if (!socket.is_valid() ||
+      (connect(socket.number(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) ||
+      !socket.Watch(EPOLLOUT)) {
+    loop_.Post([weak = weak_from_this(), index, error_number = errno] {
+      if (const auto self = weak.lock()) self->HandleAttemptResult(index, error_number);
+    });
+  }
   if (attempts_.size() == addresses_.size()) return attempt_timer_.Cancel();
   attempt_timer_.Start(std::chrono::steady_clock::now() + kAttemptDelay,
                        [this] { StartNextAttempt(); });
 }
 
-void TcpConnector::HandleAttemptResult(size_t attempt_index, boost::system::error_code error) {
-  Socket& socket = attempts_[attempt_index];
-  boost::system::error_code ignored_error;
-  if (!error && socket.local_endpoint(ignored_error) ==
-                    tcp::endpoint(addresses_[attempt_index], target_.port)) {
+void TcpConnector::HandleAttemptResult(size_t attempt_index, int error_number) {
+  Descriptor socket = attempts_[attempt_index].Exchange(Descriptor());
+  if (error_number == 0 && GetEndpoint(socket.number(), getsockname) ==
+                               Endpoint(addresses_[attempt_index], target_.port)) {
     // Without a listener, TCP connects a socket to itself if it draws the same port. The reset
     // frees that port at once for the server that owns it.
-    socket.set_option(Socket::linger(true, 0), ignored_error);
-    error = boost::asio::error::connection_refused;
+    ResetOnClose(socket.number());
+    error_number = ECONNREFUSED;
   }
-  if (!error) return on_done_(std::move(socket));
+  if (error_number == 0) return on_done_(std::move(socket));
 
-  socket.close(ignored_error);
-  was_refused_ |= error == boost::asio::error::connection_refused;
+  was_refused_ |= error_number == ECONNREFUSED;
   if (++failure_count_ == addresses_.size()) {
-    on_done_(was_refused_ ? absl::NotFoundError("connection refused")
-                          : absl::UnavailableError("cannot connect: " + error.message()));
+    on_done_(was_refused_
+                 ? absl::NotFoundError("connection refused")
+                 : absl::UnavailableError("cannot connect: " + DescribeError(error_number)));
   } else if (attempts_.size() < addresses_.size()) {
     StartNextAttempt();
   }

@@ -4,8 +4,6 @@
 #include <deque>
 #include <memory>
 
-#include <boost/asio/ip/tcp.hpp>
-
 #include "runtime/posix/address.h"
 #include "runtime/posix/event_loop.h"
 #include "runtime/posix/host_resolver.h"
@@ -16,9 +14,8 @@ namespace nyala::posix {
 // succeeds (RFC 8305). Destroying it cancels all of them.
 class TcpConnector : public std::enable_shared_from_this<TcpConnector> {
  public:
-  using Socket = boost::asio::ip::tcp::socket;
   // May run inside Start(), and releases the connector. For errors, see IsConnectionRefused().
-  using Callback = absl::AnyInvocable<void(absl::StatusOr<Socket>)>;
+  using Callback = absl::AnyInvocable<void(absl::StatusOr<Descriptor>)>;
 
   TcpConnector(EventLoop& loop, HostResolver& resolver, HostAndPort target, Callback on_done);
 
@@ -29,14 +26,14 @@ class TcpConnector : public std::enable_shared_from_this<TcpConnector> {
  private:
   void HandleAddresses(absl::StatusOr<IpAddresses> addresses);
   void StartNextAttempt();
-  void HandleAttemptResult(size_t attempt_index, boost::system::error_code error);
+  void HandleAttemptResult(size_t attempt_index, int error_number);
 
   EventLoop& loop_;
   HostResolver& resolver_;
   const HostAndPort target_;
   Callback on_done_;
   IpAddresses addresses_;
-  std::deque<Socket> attempts_;  // At the first of `addresses_`.
+  std::deque<WatchedDescriptor> attempts_;  // At the first of `addresses_`.
   size_t failure_count_ = 0;
   bool was_refused_ = false;
   Timer attempt_timer_;

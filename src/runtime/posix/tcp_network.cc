@@ -1,6 +1,6 @@
 #include "runtime/posix/tcp_network.h"
 
-#include <fcntl.h>
+#include <netinet/tcp.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 
@@ -11,19 +11,15 @@
 #include <deque>
 #include <iterator>
 
-#include <boost/asio/ip/tcp.hpp>
-
 #include "absl/strings/str_format.h"
 #include "base/check.h"
 #include "runtime/posix/address.h"
 #include "runtime/posix/socket_sender.h"
+#include "runtime/posix/sockets.h"
 #include "runtime/posix/tcp_connector.h"
 
 namespace nyala::posix {
 namespace {
-
-using boost::asio::ip::tcp;
-using boost::system::error_code;
 
 // After this many bytes from one socket, the other sockets and the timers get their turn.
 constexpr size_t kMaxReadBytesPerIteration = 1 * kMiB;
@@ -33,10 +29,6 @@ constexpr size_t kMinLargeWriteBytes = 512 * kKiB;
 constexpr int kMaxAcceptsPerIteration = 256;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
-error_code GetLastError() { return {errno, boost::system::system_category()}; }
-
-void SetCloseOnExec(int descriptor) { fcntl(descriptor, F_SETFD, FD_CLOEXEC); }
-
 // The top quarter of the descriptors is kept for files and outgoing connections, so that a flood of
 // incoming ones cannot make a log write fail. The kernel always assigns the lowest free number.
 bool IsReservedDescriptor(int descriptor) {
@@ -45,21 +37,14 @@ bool IsReservedDescriptor(int descriptor) {
          static_cast<rlim_t>(descriptor) >= limit.rlim_cur - limit.rlim_cur / 4;
 }
 
-// Shared between its stream and its pending operations. Asio only reports readiness, so that a
-// connection needs a read buffer only while it has bytes to read.
+// Shared between its stream and its tasks. A connection has a read buffer only while it has bytes
+// to read.
 class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
-  // The result keeps this socket alive, and does not call `handler` after Close().
-  template <typename Handler>
-  auto BindHandler(Handler handler) {
-    return loop_.DeferHandler(
-        [self = shared_from_this(), handler = std::move(handler)](auto... results) mutable {
-          if (!self->is_closed_) handler(results...);
-        });
-  }
-
  public:
-  TcpSocket(EventLoop& loop, SocketSenders& senders, tcp::socket socket)
-      : loop_(loop), senders_(senders), socket_(std::move(socket)) {}
+  TcpSocket(EventLoop& loop, SocketSenders& senders)
+      : loop_(loop), senders_(senders), socket_(loop.poller(), [this](uint32_t events) {
+          shared_from_this()->HandleEvents(events);
+        }) {}
 
   void Connect(const std::string& address, HostResolver& resolver, bool discards_unsent_bytes) {
     absl::StatusOr<HostAndPort> parsed = ParseAddress(address);
@@ -69,25 +54,23 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
     }
     const auto connector = std::make_shared<TcpConnector>(
         loop_, resolver, *std::move(parsed),
-        [this, discards_unsent_bytes](absl::StatusOr<tcp::socket> socket) {
+        [this, discards_unsent_bytes](absl::StatusOr<Descriptor> socket) {
           const std::shared_ptr<TcpSocket> self = shared_from_this();
           connector_.reset();
           if (!socket.ok()) return Fail(socket.status());
-          socket_ = *std::move(socket);
-          error_code ignored_error;  // As in HandleConnected().
-          if (discards_unsent_bytes)
-            socket_.set_option(tcp::socket::linger(true, 0), ignored_error);
-          HandleConnected();
+          if (discards_unsent_bytes) ResetOnClose(socket->number());
+          HandleConnected(*std::move(socket));
         });
     connector_ = connector;
     connector->Start();
   }
 
-  void HandleConnected() {
+  // An option fails only on a broken socket, which the first read reports.
+  void HandleConnected(Descriptor socket) {
     has_connected_ = true;
-    error_code ignored_error;  // Only on a broken socket, which the first read reports.
-    socket_.set_option(tcp::no_delay(true), ignored_error);
-    if (handler_ != nullptr) WaitUntilReadable();
+    SetSocketOption(socket.number(), IPPROTO_TCP, TCP_NODELAY, 1);
+    socket_.Exchange(std::move(socket));
+    UpdateReadWatch();
     if (!write_queue_.empty()) ResumeWriting();
   }
 
@@ -95,8 +78,8 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
     handler_ = &handler;
     if (!failure_.ok()) {
       loop_.Post([self = shared_from_this()] { self->Fail(self->failure_); });
-    } else if (has_connected_) {
-      WaitUntilReadable();
+    } else {
+      UpdateReadWatch();
     }
   }
 
@@ -116,8 +99,7 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
 
   void SetReadingPaused(bool is_paused) {
     is_reading_paused_ = is_paused;
-    if (!is_paused && !is_closed_ && std::exchange(has_stopped_reading_, false))
-      WaitUntilReadable();
+    UpdateReadWatch();
   }
 
   void Close() {
@@ -126,8 +108,7 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
     handler_ = nullptr;
     if (send_operation_) FinishOffloadedSend();
     ClearWriteQueue();
-    error_code ignored_error;
-    socket_.close(ignored_error);
+    socket_.Close();
   }
 
   size_t queued_bytes() const { return queued_bytes_; }
@@ -135,43 +116,47 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
   bool IsResolving() const { return connector_ && connector_->is_resolving(); }
 
   std::string GetRemoteAddress() const {
-    error_code error;
-    const tcp::endpoint endpoint = socket_.remote_endpoint(error);
-    if (error) return "a closed connection";
-    return HostAndPort{endpoint.address().to_string(), endpoint.port()}.ToString();
+    const std::optional<Endpoint> endpoint = GetEndpoint(socket_.number(), getpeername);
+    if (!endpoint) return "a closed connection";
+    return HostAndPort{endpoint->address().to_string(), endpoint->port()}.ToString();
   }
 
  private:
-  void WaitUntilReadable() {
-    socket_.async_wait(tcp::socket::wait_read, BindHandler([this](error_code) { ReadBytes(); }));
+  void WatchEvents(uint32_t events) {
+    if (socket_.Watch(events)) return;
+    loop_.Post([self = shared_from_this(), message = DescribeError(errno)] {
+      self->Fail(absl::UnavailableError("cannot watch the socket: " + message));
+    });
   }
 
-  void WaitUntilWritable() {
-    socket_.async_wait(tcp::socket::wait_write,
-                       BindHandler([this](error_code) { ResumeWriting(); }));
+  void UpdateReadWatch() {
+    if (handler_ == nullptr || is_reading_paused_) return socket_.Unwatch(EPOLLIN);
+    WatchEvents(EPOLLIN);
+  }
+
+  void HandleEvents(uint32_t events) {
+    if ((events & EPOLLOUT) != 0) {
+      socket_.Unwatch(EPOLLOUT);
+      ResumeWriting();
+    }
+    if ((events & EPOLLIN) != 0) ReadBytes();
   }
 
   void ReadBytes() {
-    for (size_t total_bytes = 0; total_bytes < kMaxReadBytesPerIteration;) {
-      if (is_reading_paused_) {
-        has_stopped_reading_ = true;
-        return;
-      }
+    for (size_t total_bytes = 0;
+         total_bytes < kMaxReadBytesPerIteration && !is_closed_ && !is_reading_paused_;) {
       const std::span<char> buffer = handler_->GetReadBuffer();
-      const ssize_t count =
-          recv(socket_.native_handle(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+      const ssize_t count = recv(socket_.number(), buffer.data(), buffer.size(), MSG_DONTWAIT);
       if (count < 0 && (errno == EAGAIN || errno == EINTR)) break;
       if (count <= 0) {
         Fail(absl::UnavailableError(count == 0 ? "connection closed by the peer"
-                                               : GetLastError().message()));
+                                               : DescribeError(errno)));
         return;
       }
       handler_->OnBytesRead(count);
-      if (is_closed_) return;
       if (static_cast<size_t>(count) < buffer.size()) break;
       total_bytes += count;
     }
-    WaitUntilReadable();
   }
 
   void ResumeWriting() {
@@ -202,7 +187,7 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
       const std::span<iovec> vectors = ListQueuedBuffers(storage);
       if (HasLargeWrite()) return OffloadSend(senders_.large, vectors);
       if (should_offload) return OffloadSend(senders_.small, vectors);
-      if (!HandleSendResult(SendVectors(socket_.native_handle(), vectors))) return;
+      if (!HandleSendResult(SendVectors(socket_.number(), vectors))) return;
     }
   }
 
@@ -211,11 +196,11 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
     if (result >= 0) {
       ConsumeQueuedBytes(result);
     } else if (result == -EAGAIN || result == -EINTR) {
-      WaitUntilWritable();
+      WatchEvents(EPOLLOUT);
       return false;
     } else {
       // The read side delivers what has arrived, and then reports the failure.
-      shutdown(socket_.native_handle(), SHUT_RDWR);
+      shutdown(socket_.number(), SHUT_RDWR);
       ClearWriteQueue();
     }
     return true;
@@ -226,7 +211,7 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
   }
 
   void OffloadSend(SocketSender& sender, std::span<const iovec> vectors) {
-    send_operation_ = std::make_shared<SendOperation>(socket_.native_handle(), vectors);
+    send_operation_ = std::make_shared<SendOperation>(socket_.number(), vectors);
     // Both the sender and this socket hold the operation, so its address identifies it.
     sender.Submit(send_operation_, [self = shared_from_this(), operation = send_operation_.get()] {
       if (self->send_operation_.get() == operation) self->ContinueAfterOffloadedSend();
@@ -242,7 +227,7 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
     const size_t offered_bytes = std::exchange(send_operation_, nullptr)->GetByteCount();
     if (!HandleSendResult(*result)) return;
     // After a short write the socket is full, and another operation would only find that out.
-    if (*result > 0 && std::cmp_less(*result, offered_bytes)) return WaitUntilWritable();
+    if (*result > 0 && std::cmp_less(*result, offered_bytes)) return WatchEvents(EPOLLOUT);
     SendQueuedBuffers(*result > 0 && loop_.ShouldOffload());
   }
 
@@ -253,7 +238,7 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
       ConsumeQueuedBytes(result);
       if (write_queue_.empty()) return;
       VectorArray storage;
-      result = SendVectors(socket_.native_handle(), ListQueuedBuffers(storage));
+      result = SendVectors(socket_.number(), ListQueuedBuffers(storage));
     }
   }
 
@@ -286,7 +271,7 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
 
   EventLoop& loop_;
   SocketSenders& senders_;
-  tcp::socket socket_;
+  WatchedDescriptor socket_;
   std::shared_ptr<TcpConnector> connector_;  // Until an outgoing connection is established.
   StreamHandler* handler_ = nullptr;
   std::deque<SharedBuffer> write_queue_;
@@ -296,7 +281,6 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
   bool has_connected_ = false;
   bool is_closed_ = false;
   bool is_reading_paused_ = false;
-  bool has_stopped_reading_ = false;  // No wait for bytes is pending, because of a pause.
 };
 
 class TcpStream final : public Stream {
@@ -316,7 +300,7 @@ class TcpStream final : public Stream {
   const std::shared_ptr<TcpSocket> socket_;
 };
 
-// Shared between its listener and its pending operation.
+// Shared between its listener and its tasks.
 class TcpAcceptor : public std::enable_shared_from_this<TcpAcceptor> {
  public:
   TcpAcceptor(EventLoop& loop, SocketSenders& senders, Logger& logger, Metrics& metrics,
@@ -325,59 +309,43 @@ class TcpAcceptor : public std::enable_shared_from_this<TcpAcceptor> {
         senders_(senders),
         logger_(logger),
         metrics_(metrics),
-        acceptor_(loop.io_context()),
+        acceptor_(loop.poller(), [this](uint32_t) { shared_from_this()->AcceptConnections(); }),
         on_accept_(std::move(on_accept)) {}
 
-  // Replaces a zero `address.port` with the actual one.
-  error_code Listen(const IpAddress& ip_address, HostAndPort& address) {
-    error_code error;
-    const tcp::endpoint endpoint(ip_address, address.port);
-    if (acceptor_.open(endpoint.protocol(), error) ||
-        acceptor_.set_option(tcp::acceptor::reuse_address(true), error) ||
-        acceptor_.non_blocking(true, error) || acceptor_.bind(endpoint, error) ||
-        acceptor_.listen(tcp::acceptor::max_listen_connections, error)) {
-      return error;
+  // Replaces a zero `address.port` with the actual one. A failure sets `errno`.
+  bool Listen(const IpAddress& ip_address, HostAndPort& address) {
+    const Endpoint endpoint(ip_address, address.port);
+    acceptor_.Exchange(OpenSocket(endpoint));
+    if (!acceptor_.is_valid() ||
+        !SetSocketOption(acceptor_.number(), SOL_SOCKET, SO_REUSEADDR, 1) ||
+        bind(acceptor_.number(), endpoint.data(), endpoint.size()) != 0 ||
+        listen(acceptor_.number(), SOMAXCONN) != 0 || !acceptor_.Watch(EPOLLIN)) {
+      return false;
     }
-    SetCloseOnExec(acceptor_.native_handle());
-    address.port = acceptor_.local_endpoint(error).port();
-    WaitForConnection();
-    return error;
+    address.port = GetEndpoint(acceptor_.number(), getsockname).value_or(endpoint).port();
+    return true;
   }
 
-  void Close() {
-    error_code ignored_error;
-    acceptor_.close(ignored_error);
-  }
+  void Close() { acceptor_.Close(); }
 
  private:
-  void WaitForConnection() {
-    acceptor_.async_wait(
-        tcp::acceptor::wait_read,
-        loop_.DeferHandler([self = shared_from_this()](error_code) { self->AcceptConnections(); }));
-  }
-
   void AcceptConnections() {
-    for (int count = 0; count < kMaxAcceptsPerIteration && acceptor_.is_open(); ++count) {
-      error_code error;
-      tcp::socket accepted = acceptor_.accept(error);
-      if (error == boost::asio::error::would_block) break;
-      if (error == boost::asio::error::connection_aborted) continue;
-      if (error) {  // Usually out of descriptors. The connection stays in the backlog.
-        RecordFailure(error);
-        loop_.ScheduleTimer(std::chrono::steady_clock::now() + kAcceptRetryDelay,
-                            [self = shared_from_this()] { self->AcceptConnections(); });
+    for (int count = 0; count < kMaxAcceptsPerIteration && acceptor_.is_valid(); ++count) {
+      Descriptor accepted(
+          accept4(acceptor_.number(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      if (!accepted.is_valid()) {
+        if (errno == ECONNABORTED || errno == EINTR) continue;
+        if (errno != EAGAIN) PauseAfterFailure(errno);
         return;
       }
-      if (IsReservedDescriptor(accepted.native_handle())) {
+      if (IsReservedDescriptor(accepted.number())) {
         RecordRefusal();
         continue;
       }
-      SetCloseOnExec(accepted.native_handle());
-      auto socket = std::make_shared<TcpSocket>(loop_, senders_, std::move(accepted));
-      socket->HandleConnected();
+      auto socket = std::make_shared<TcpSocket>(loop_, senders_);
+      socket->HandleConnected(std::move(accepted));
       on_accept_(std::make_unique<TcpStream>(std::move(socket)));
     }
-    if (acceptor_.is_open()) WaitForConnection();
   }
 
   // Peers retry, so only the events whose number is a power of two are logged.
@@ -390,16 +358,23 @@ class TcpAcceptor : public std::enable_shared_from_this<TcpAcceptor> {
         refusal_count_);
   }
 
-  void RecordFailure(const error_code& error) {
+  // Usually the process is out of descriptors. The connection stays in the backlog.
+  void PauseAfterFailure(int error_number) {
+    acceptor_.Unwatch(EPOLLIN);
+    loop_.ScheduleTimer(std::chrono::steady_clock::now() + kAcceptRetryDelay,
+                        [self = shared_from_this()] {
+                          if (!self->acceptor_.Watch(EPOLLIN)) self->PauseAfterFailure(errno);
+                        });
     if (!std::has_single_bit(++failure_count_)) return;
-    logger_.LogWarning("Failure %d to accept a connection: %s", failure_count_, error.message());
+    logger_.LogWarning("Failure %d to accept a connection: %s", failure_count_,
+                       DescribeError(error_number));
   }
 
   EventLoop& loop_;
   SocketSenders& senders_;
   Logger& logger_;
   Metrics& metrics_;
-  tcp::acceptor acceptor_;
+  WatchedDescriptor acceptor_;
   Network::AcceptCallback on_accept_;
   uint64_t refusal_count_ = 0;
   uint64_t failure_count_ = 0;
@@ -432,15 +407,15 @@ class TcpNetwork final : public Network {
     NYALA_ASSIGN_OR_RETURN(const IpAddresses ip_addresses, ResolveAddress(parsed));
     auto acceptor =
         std::make_shared<TcpAcceptor>(loop_, senders_, logger_, metrics_, std::move(on_accept));
-    if (const error_code error = acceptor->Listen(ip_addresses.front(), parsed)) {
+    if (!acceptor->Listen(ip_addresses.front(), parsed)) {
       return absl::UnavailableError(
-          absl::StrFormat("cannot listen on %s: %s", address, error.message()));
+          absl::StrFormat("cannot listen on %s: %s", address, DescribeError(errno)));
     }
     return std::make_unique<TcpListener>(std::move(acceptor), parsed.ToString());
   }
 
   std::unique_ptr<Stream> Connect(const std::string& address) override {
-    auto socket = std::make_shared<TcpSocket>(loop_, senders_, tcp::socket(loop_.io_context()));
+    auto socket = std::make_shared<TcpSocket>(loop_, senders_);
     socket->Connect(address, resolver_, discards_unsent_bytes_);
     return std::make_unique<TcpStream>(std::move(socket));
   }

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <system_error>
 
+#include "absl/strings/escaping.h"
 #include "absl/strings/str_format.h"
 #include "base/check.h"
 
@@ -51,6 +52,15 @@ VerifierPtr CreateOwnCertificateVerifier(SSL_CTX& context) {
 int64_t GetNotAfterTime(const X509& certificate) {
   std::tm time{};
   return ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &time) == 1 ? timegm(&time) : 0;
+}
+
+std::string FormatSerialNumber(const X509& certificate) {
+  const ASN1_INTEGER* number = X509_get0_serialNumber(&certificate);
+  const std::string digits =
+      absl::BytesToHexString({reinterpret_cast<const char*>(ASN1_STRING_get0_data(number)),
+                              static_cast<size_t>(ASN1_STRING_length(number))});
+  const size_t first_index = digits.find_first_not_of('0');
+  return first_index == std::string::npos ? "0" : digits.substr(first_index);
 }
 
 // Empty unless the subject has exactly one such attribute.
@@ -102,7 +112,7 @@ absl::Status ValidateNodeCertificate(SSL_CTX& context) {
         absl::StrFormat("tls.crt is not valid under ca.crt: %s",
                         X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get()))));
   }
-  if (const PeerRole role = GetCertificateRole(*certificate); role != PeerRole::kNode) {
+  if (const PeerRole role = GetCertificateIdentity(*certificate).role; role != PeerRole::kNode) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "tls.crt has the role %s, but a server needs the role node", GetRoleName(role)));
   }
@@ -120,17 +130,17 @@ int64_t GetExpiryTime(SSL_CTX& context) {
   return expiry_time;
 }
 
-std::string GetCertificateName(const X509& certificate) {
-  return GetSubjectAttribute(certificate, NID_commonName);
-}
-
-PeerRole GetCertificateRole(const X509& certificate) {
-  const std::string name = GetSubjectAttribute(certificate, NID_organizationalUnitName);
+PeerIdentity GetCertificateIdentity(const X509& certificate) {
+  PeerIdentity identity{.name = GetSubjectAttribute(certificate, NID_commonName),
+                        .serial_number = FormatSerialNumber(certificate)};
+  const std::string unit = GetSubjectAttribute(certificate, NID_organizationalUnitName);
   for (const PeerRole role :
-       {PeerRole::kReader, PeerRole::kWriter, PeerRole::kAdmin, PeerRole::kNode}) {
-    if (name == GetRoleName(role)) return role;
+       {PeerRole::kUser, PeerRole::kReader, PeerRole::kWriter, PeerRole::kAdmin, PeerRole::kNode}) {
+    if (unit == GetRoleName(role)) identity.role = role;
   }
-  return PeerRole::kNone;
+  // A relay could not name this user, and would forward the request with its own role.
+  if (identity.role == PeerRole::kUser && identity.name.empty()) identity.role = PeerRole::kNone;
+  return identity;
 }
 
 std::string TakeOpenSslError() {

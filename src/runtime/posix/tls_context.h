@@ -32,11 +32,8 @@ absl::Status ValidateNodeCertificate(SSL_CTX& context);
 // The earliest in the chain of this process's certificate, in seconds since the Unix epoch.
 int64_t GetExpiryTime(SSL_CTX& context);
 
-// The common name of the certificate's subject.
-std::string GetCertificateName(const X509& certificate);
-
-// The role is the organizational unit of the certificate's subject.
-PeerRole GetCertificateRole(const X509& certificate);
+// The role is the organizational unit of the certificate's subject, and the name its common name.
+PeerIdentity GetCertificateIdentity(const X509& certificate);
 
 // Returns the reason of this thread's first OpenSSL error, and clears its error queue.
 std::string TakeOpenSslError();

@@ -24,7 +24,7 @@ class TlsStream : public Stream {
   void Write(std::vector<SharedBuffer> buffers) override { session_->Write(std::move(buffers)); }
   size_t GetQueuedWriteBytes() const override { return session_->GetQueuedWriteBytes(); }
   bool HasConnected() const override { return session_->is_established(); }
-  PeerRole GetPeerRole() const override { return session_->peer_role(); }
+  const PeerIdentity& GetPeerIdentity() const override { return session_->peer_identity(); }
   std::string DescribePeer() const override { return session_->DescribePeer(); }
   bool IsResolving() const override { return session_->IsResolving(); }
   bool IsHandshaking() const override { return session_->IsHandshakeInProgress(); }

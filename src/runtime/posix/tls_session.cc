@@ -5,7 +5,6 @@
 #include <bit>
 #include <utility>
 
-#include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
 #include "base/check.h"
 
@@ -131,9 +130,7 @@ size_t TlsSession::GetQueuedWriteBytes() const {
 std::string TlsSession::DescribePeer() const {
   std::string address = is_closed() ? "a closed connection" : transport_->DescribePeer();
   if (!is_established_) return address;
-  const std::string name = GetCertificateName(*SSL_get0_peer_certificate(ssl_.get()));
-  return absl::StrCat(address, " (", GetRoleName(peer_role_), " \"", absl::Utf8SafeCEscape(name),
-                      "\")");
+  return absl::StrCat(address, " ", DescribeIdentity(peer_identity_));
 }
 
 void TlsSession::Detach() {
@@ -197,9 +194,9 @@ bool TlsSession::ContinueHandshake() {
     HandleError(result);
     return false;
   }
-  peer_role_ = GetCertificateRole(*SSL_get0_peer_certificate(ssl_.get()));
-  if (side_ == Side::kClient && peer_role_ != PeerRole::kNode) {
-    Refuse(absl::StrCat("the server's certificate has the role ", GetRoleName(peer_role_),
+  peer_identity_ = GetCertificateIdentity(*SSL_get0_peer_certificate(ssl_.get()));
+  if (side_ == Side::kClient && peer_identity_.role != PeerRole::kNode) {
+    Refuse(absl::StrCat("the server's certificate has the role ", GetRoleName(peer_identity_.role),
                         " instead of node"));
     return false;
   }

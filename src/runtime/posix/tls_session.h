@@ -83,7 +83,7 @@ class TlsSession final : public std::enable_shared_from_this<TlsSession>, privat
   }
   bool is_closed() const { return transport_ == nullptr; }
   bool is_established() const { return is_established_; }
-  PeerRole peer_role() const { return peer_role_; }
+  const PeerIdentity& peer_identity() const { return peer_identity_; }
   bool IsResolving() const { return transport_ && transport_->IsResolving(); }
   std::string DescribePeer() const;
 
@@ -112,7 +112,7 @@ class TlsSession final : public std::enable_shared_from_this<TlsSession>, privat
   size_t plaintext_bytes_ = 0;
   size_t key_record_count_ = 0;  // The records that were sent under the current key.
   absl::Status failure_;
-  PeerRole peer_role_ = PeerRole::kNone;
+  PeerIdentity peer_identity_;
   bool is_transport_started_ = false;
   bool is_established_ = false;
 };

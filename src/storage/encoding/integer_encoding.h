@@ -5,6 +5,9 @@
 #include <span>
 
 #include "base/coding.h"
+#include "schema/types.h"
+#include "storage/encoding/bit_packing.h"
+#include "storage/encoding/encoding_set.h"
 #include "storage/pod_buffer.h"
 
 namespace nyala::storage {
@@ -16,16 +19,21 @@ enum class IntegerEncoding : uint8_t {
   kDelta = 1,
   kRunLength = 2,
   kDictionary = 3,
+  // From EncodingSet::kFast:
+  kPatched = 4,
+  kScaled = 5,
+  kDecimalFloat64 = 6,
+  kDecimalFloat32 = 7,
 };
-
-inline void AppendVarintTo(PodBuffer<char>& output, uint64_t value) {
-  char* end = StoreVarint(output.Extend(kMaxVarintBytes), value);
-  output.Resize(end - output.data());
-}
 
 // Appends between 1 and kMaxSequenceLength values in the encoding that is estimated to be smallest.
 // The first byte is an IntegerEncoding. The length is not stored.
-void EncodeIntegers(std::span<const int64_t> values, PodBuffer<char>& output);
+void EncodeIntegers(std::span<const int64_t> values, EncodingSet encodings,
+                    PodBuffer<char>& output);
+
+// Like EncodeIntegers(), for results of ConvertCellToInteger() with `kind`.
+void EncodeCellIntegers(std::span<const int64_t> values, schema::TypeKind kind,
+                        EncodingSet encodings, PodBuffer<char>& output);
 
 // Fills `values`, which is not empty, from untrusted bytes. Malformed input fails `reader`.
 void DecodeIntegers(ByteReader& reader, std::span<int64_t> values);

@@ -1,11 +1,10 @@
 #include "storage/encoding/page_encoding.h"
 
-#include <lz4.h>
-
 #include <algorithm>
 #include <array>
 
 #include "base/checksum.h"
+#include "storage/encoding/byte_compression.h"
 #include "storage/encoding/dictionary_builder.h"
 #include "storage/encoding/integer_encoding.h"
 #include "storage/encoding/value_range.h"
@@ -13,16 +12,22 @@
 namespace nyala::storage {
 namespace {
 
-enum PageKind : uint8_t { kIntegers = 0, kStrings = 1, kDictionaryStrings = 2, kSortedStrings = 3 };
+enum PageKind : uint8_t {
+  kIntegers = 0,
+  kStrings = 1,
+  kDictionaryStrings = 2,
+  kSortedStrings = 3,
+  kSuffixedStrings = 4,
+};
 constexpr uint8_t kHasNulls = 0x80;
 
-constexpr size_t kMinCompressedBytes = 128;
 // Decompression costs about as much per short string as the rest of its scan.
 constexpr size_t kMinSavedBytesPerString = 12;
-constexpr size_t kMaxLz4Ratio = 255;
-// Compresses 30% to 60% faster than the default, into 1% to 7% more. See
-// journal/decisions/segment-format.md.
-constexpr int kLz4Acceleration = 4;
+constexpr size_t kSuffixBytes = sizeof(int64_t);
+// In a column of long strings, a page that does not compress is followed by about this many times
+// its size without an attempt. Those pages are smaller, since their size then only slows lookups.
+constexpr size_t kUncompressedRunRatio = 16;
+constexpr size_t kUncompressedPageDivisor = 4;
 
 // The rows [begin, end) of a column.
 struct RowRange {
@@ -32,59 +37,36 @@ struct RowRange {
   uint32_t size() const { return end - begin; }
 };
 
-void EncodeHeader(const ColumnVector& column, RowRange rows, PageKind kind,
+void EncodeHeader(const ColumnVector& column, RowRange rows, PageKind kind, EncodingSet encodings,
                   PodBuffer<char>& output) {
   const bool has_nulls = !column.nulls.empty();
   output.Append(static_cast<char>(kind | (has_nulls ? kHasNulls : 0)));
   if (!has_nulls) return;
   PodBuffer<int64_t> nulls(rows.size());
   std::copy_n(column.nulls.data() + rows.begin, rows.size(), nulls.data());
-  EncodeIntegers(nulls, output);
+  EncodeIntegers(nulls, encodings, output);
 }
 
-// Stores the LZ4 size and the compressed bytes, or zero and the bytes if LZ4 saves less than an
-// eighth or than `min_saved_bytes`.
-void EncodeBytes(std::string_view bytes, size_t min_saved_bytes, PodBuffer<char>& output) {
-  const size_t start = output.size();
-  if (bytes.size() >= kMinCompressedBytes) {
-    const int size = static_cast<int>(bytes.size());
-    const int capacity = LZ4_compressBound(size);
-    char* target = output.Extend(sizeof(uint32_t) + capacity);
-    const int compressed_size = LZ4_compress_fast(bytes.data(), target + sizeof(uint32_t), size,
-                                                  capacity, kLz4Acceleration);
-    if (compressed_size > 0 &&
-        compressed_size + std::max(bytes.size() / 8, min_saved_bytes) <= bytes.size()) {
-      StoreFixed<uint32_t>(target, compressed_size);
-      output.Resize(start + sizeof(uint32_t) + compressed_size);
-      return;
-    }
-    output.Resize(start);
-  }
-  StoreFixed<uint32_t>(output.Extend(sizeof(uint32_t)), 0);
-  output.AppendAll(bytes);
-}
-
-void DecodeBytes(ByteReader& reader, size_t size, PodBuffer<char>& output) {
-  const auto compressed_size = reader.ReadFixed<uint32_t>();
-  if (compressed_size == 0) return output.AppendAll(reader.ReadBytes(size));
-  const std::string_view compressed = reader.ReadBytes(compressed_size);
-  if (!reader.ok() || size > compressed.size() * kMaxLz4Ratio ||
-      LZ4_decompress_safe(compressed.data(), output.Extend(size), static_cast<int>(compressed_size),
-                          static_cast<int>(size)) != static_cast<int>(size)) {
-    reader.MarkFailed();
-  }
-}
-
-void EncodeEntries(const ColumnVector& column, RowRange entries, PodBuffer<char>& output) {
+// Returns whether the entries were compressed.
+bool EncodeEntries(const ColumnVector& column, RowRange entries, EncodingSet encodings,
+                   PodBuffer<char>& output, bool tries_compression = true) {
   const uint32_t* offsets = column.offsets.data() + entries.begin;
   PodBuffer<int64_t> sizes(entries.size());
   for (size_t index = 0; index < sizes.size(); ++index) {
     sizes[index] = offsets[index + 1] - offsets[index];
   }
-  EncodeIntegers(sizes, output);
+  EncodeIntegers(sizes, encodings, output);
   const size_t byte_count = offsets[sizes.size()] - offsets[0];
-  EncodeBytes({column.bytes.data() + offsets[0], byte_count},
-              std::min(sizes.size() * kMinSavedBytesPerString, byte_count * 2 / 3), output);
+  const std::string_view bytes(column.bytes.data() + offsets[0], byte_count);
+  if (!tries_compression) {
+    EncodePlainBytes(bytes, output);
+    return false;
+  }
+  if (encodings == EncodingSet::kCompact && byte_count <= sizes.size() * kMaxZstandardStringBytes) {
+    return EncodeBytes(bytes, 0, encodings, output);
+  }
+  return EncodeBytes(bytes, std::min(sizes.size() * kMinSavedBytesPerString, byte_count * 2 / 3),
+                     std::min(encodings, EncodingSet::kFast), output);
 }
 
 // Returns the sum of `sizes`, or fails `reader` if it exceeds kMaxColumnBytes.
@@ -122,12 +104,12 @@ void DecodeEntries(ByteReader& reader, size_t entry_count, ColumnVector& column)
 
 // `column` has the null flags of `dictionary`.
 void EncodeDictionary(const ColumnVector& column, const ColumnVector& dictionary,
-                      PodBuffer<char>& output) {
+                      EncodingSet encodings, PodBuffer<char>& output) {
   const auto entry_count = static_cast<uint32_t>(dictionary.GetEntryCount());
-  EncodeHeader(column, {0, column.row_count}, kDictionaryStrings, output);
+  EncodeHeader(column, {0, column.row_count}, kDictionaryStrings, encodings, output);
   AppendVarintTo(output, entry_count);
-  EncodeEntries(dictionary, {0, entry_count}, output);
-  EncodeIntegers(dictionary.GetPlainIntegers(), output);
+  EncodeEntries(dictionary, {0, entry_count}, encodings, output);
+  EncodeIntegers(dictionary.GetPlainIntegers(), encodings, output);
 }
 
 void DecodeDictionary(ByteReader& reader, uint32_t row_count, ColumnVector& column) {
@@ -156,9 +138,95 @@ size_t CountSharedBytes(std::string_view left, std::string_view right) {
   return limit;
 }
 
+bool AreStringsSorted(const ColumnVector& column, RowRange rows) {
+  for (uint32_t row = rows.begin + 1; row < rows.end; ++row) {
+    if (column.GetEntry(row - 1) > column.GetEntry(row)) return false;
+  }
+  return true;
+}
+
+// Returns the sequence of each string's last bytes as a big-endian integer, or nothing unless that
+// is small. It is for keys that end with a timestamp or a counter.
+PodBuffer<char> EncodeSuffixes(const ColumnVector& column, RowRange rows, EncodingSet encodings) {
+  constexpr size_t kMaxEncodedSuffixBytes = 3;
+  if (encodings == EncodingSet::kBasic) return {};
+  // The attempt ends early if most suffixes change their first byte, as the end of a hash does.
+  constexpr size_t kMaxLeadingJumpCount = 8;
+  size_t jump_count = 0;
+  PodBuffer<int64_t> suffixes(rows.size());
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const std::string_view string = column.GetEntry(rows.begin + index);
+    if (string.size() < kSuffixBytes) return {};
+    suffixes[index] = static_cast<int64_t>(
+        __builtin_bswap64(LoadFixed<uint64_t>(string.data() + string.size() - kSuffixBytes)));
+    if (index != 0 && (suffixes[index] ^ suffixes[index - 1]) >> 56 != 0 &&
+        ++jump_count > kMaxLeadingJumpCount + index / 2) {
+      return {};
+    }
+  }
+  PodBuffer<char> sequence;
+  EncodeIntegers(suffixes, encodings, sequence);
+  if (sequence.size() > rows.size() * kMaxEncodedSuffixBytes) return {};
+  return sequence;
+}
+
+// Omits the prefix that each string shares with the previous one.
+void EncodeSortedStrings(const ColumnVector& column, RowRange rows, EncodingSet encodings,
+                         PodBuffer<char>& output) {
+  const PodBuffer<char> suffixes = EncodeSuffixes(column, rows, encodings);
+  PodBuffer<int64_t> sizes(rows.size());
+  PodBuffer<int64_t> shared_sizes(rows.size());
+  PodBuffer<char> remainders(column.offsets[rows.end] - column.offsets[rows.begin]);
+  char* remainder = remainders.data();
+  std::string_view previous;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    std::string_view string = column.GetEntry(rows.begin + index);
+    sizes[index] = static_cast<int64_t>(string.size());
+    if (!suffixes.empty()) string.remove_suffix(kSuffixBytes);
+    const size_t shared_size = CountSharedBytes(std::exchange(previous, string), string);
+    shared_sizes[index] = static_cast<int64_t>(shared_size);
+    CopyPadded(remainder, string.substr(shared_size));
+    remainder += string.size() - shared_size;
+  }
+  EncodeHeader(column, rows, suffixes.empty() ? kSortedStrings : kSuffixedStrings, encodings,
+               output);
+  output.AppendAll(suffixes);
+  EncodeIntegers(sizes, encodings, output);
+  EncodeIntegers(shared_sizes, encodings, output);
+  EncodeBytes({remainders.data(), remainder}, 0, encodings, output);
+}
+
+// The first kPaddingBytes of the previous string, in registers. A load of them from the output
+// would wait until the two stores that wrote them have completed.
+class StringPrefix {
+ public:
+  void CopyTo(char* target) const {
+    StoreFixed(target, low_);
+    StoreFixed(target + sizeof(Bytes), high_);
+  }
+
+  // Keeps `shared_size` bytes, at most kPaddingBytes. `remainder` is padded on both sides.
+  void ReplaceRemainder(size_t shared_size, const char* remainder) {
+    constexpr Bytes kIndexes = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+    const auto limit = static_cast<int8_t>(shared_size);
+    const char* source = remainder - shared_size;
+    low_ = kIndexes < limit ? low_ : LoadFixed<Bytes>(source);
+    high_ = kIndexes + 16 < limit ? high_ : LoadFixed<Bytes>(source + sizeof(Bytes));
+  }
+
+ private:
+  using Bytes [[gnu::vector_size(kPaddingBytes / 2)]] = int8_t;
+
+  Bytes low_{};
+  Bytes high_{};
+};
+
+template <size_t kSuffixSize>
 void DecodeSortedStrings(ByteReader& reader, uint32_t row_count, ColumnVector& column) {
+  PodBuffer<int64_t> suffixes;
   PodBuffer<int64_t> sizes(row_count);
   PodBuffer<int64_t> shared_sizes(row_count);
+  if (kSuffixSize != 0) DecodeIntegers(reader, {suffixes.Extend(row_count), row_count});
   DecodeIntegers(reader, sizes);
   DecodeIntegers(reader, shared_sizes);
   if (!reader.ok()) return;
@@ -166,30 +234,33 @@ void DecodeSortedStrings(ByteReader& reader, uint32_t row_count, ColumnVector& c
   const size_t total_shared_size = SumSizes(shared_sizes, reader);
   if (!reader.ok()) return;
   for (size_t row = 0; row < row_count; ++row) {
-    if (shared_sizes[row] > std::min(sizes[row], row == 0 ? 0 : sizes[row - 1])) {
+    const size_t previous_size = row == 0 ? kSuffixSize : sizes[row - 1];
+    if (shared_sizes[row] + kSuffixSize > std::min<size_t>(sizes[row], previous_size)) {
       return reader.MarkFailed();
     }
   }
-  PodBuffer<char> suffixes;
-  DecodeBytes(reader, total_size - total_shared_size, suffixes);
+  PodBuffer<char> remainders(kPaddingBytes);
+  DecodeBytes(reader, total_size - total_shared_size - row_count * kSuffixSize, remainders);
   if (!reader.ok()) return;
 
   column.ExtendRows(row_count);
   char* target = column.bytes.Extend(total_size);
   const char* previous = target;
-  const char* suffix = suffixes.data();
+  const char* remainder = remainders.data() + kPaddingBytes;
+  StringPrefix prefix;
   for (size_t row = 0; row < row_count; ++row) {
     const size_t shared_size = shared_sizes[row];
-    const size_t suffix_size = sizes[row] - shared_size;
+    const size_t remainder_size = sizes[row] - shared_size - kSuffixSize;
     if (shared_size <= kPaddingBytes) {
-      // The ranges overlap, so the bytes go through registers.
-      StoreFixed(target, LoadFixed<std::array<char, kPaddingBytes>>(previous));
+      prefix.CopyTo(target);
+      prefix.ReplaceRemainder(shared_size, remainder);
     } else {
       std::memcpy(target, previous, shared_size);
     }
-    CopyPadded(target + shared_size, {suffix, suffix_size});
-    suffix += suffix_size;
+    CopyPadded(target + shared_size, {remainder, remainder_size});
+    remainder += remainder_size;
     previous = std::exchange(target, target + sizes[row]);
+    if (kSuffixSize != 0) StoreFixed(target - kSuffixSize, __builtin_bswap64(suffixes[row]));
   }
 }
 
@@ -238,7 +309,8 @@ std::optional<ColumnVector> BuildStringDictionary(const ColumnVector& column, si
   return entries;
 }
 
-void EncodeColumnPages(ColumnVector& column, size_t string_page_bytes, PodBuffer<char>& output,
+void EncodeColumnPages(ColumnVector& column, schema::TypeKind kind, EncodingSet encodings,
+                       size_t string_page_bytes, PodBuffer<char>& output,
                        std::vector<EncodedPage>& pages) {
   size_t page_start = output.size();
   const auto end_page = [&](uint32_t row_count) {
@@ -247,51 +319,50 @@ void EncodeColumnPages(ColumnVector& column, size_t string_page_bytes, PodBuffer
   };
   if (column.is_integer) {
     if (!column.nulls.empty()) FillNullIntegers(column);
-    EncodeHeader(column, {0, column.row_count}, kIntegers, output);
-    EncodeIntegers(column.GetPlainIntegers(), output);
+    EncodeHeader(column, {0, column.row_count}, kIntegers, encodings, output);
+    EncodeCellIntegers(column.GetPlainIntegers(), kind, encodings, output);
     return end_page(column.row_count);
   }
   if (const auto dictionary = BuildStringDictionary(column, string_page_bytes)) {
-    EncodeDictionary(column, *dictionary, output);
+    EncodeDictionary(column, *dictionary, encodings, output);
     return end_page(column.row_count);
   }
   const uint32_t* offsets = column.offsets.data();
+  const size_t total_bytes = offsets[column.row_count];
+  const bool has_long_strings = total_bytes >= kMinBulkPageCount * string_page_bytes &&
+                                total_bytes > column.row_count * kMaxZstandardStringBytes;
+  size_t uncompressed_run_end = 0;
   for (RowRange rows{0, 0}; rows.end < column.row_count; rows.begin = rows.end) {
+    const bool tries_compression = offsets[rows.begin] >= uncompressed_run_end;
+    const size_t page_bytes =
+        string_page_bytes / (tries_compression ? 1 : kUncompressedPageDivisor);
     rows.end = std::lower_bound(offsets + rows.begin + 1, offsets + column.row_count,
-                                offsets[rows.begin] + string_page_bytes) -
+                                offsets[rows.begin] + page_bytes) -
                offsets;
-    EncodeHeader(column, rows, kStrings, output);
-    EncodeEntries(column, rows, output);
+    if (encodings == EncodingSet::kCompact && AreStringsSorted(column, rows)) {
+      EncodeSortedStrings(column, rows, encodings, output);
+    } else {
+      EncodeHeader(column, rows, kStrings, encodings, output);
+      const bool is_compressed = EncodeEntries(column, rows, encodings, output, tries_compression);
+      if (has_long_strings && tries_compression && !is_compressed) {
+        uncompressed_run_end = offsets[rows.end] + kUncompressedRunRatio * string_page_bytes;
+      }
+    }
     end_page(rows.size());
   }
 }
 
-void EncodeDictionaryPage(const ColumnVector& column, PodBuffer<char>& output,
-                          std::vector<EncodedPage>& pages) {
+void EncodeDictionaryPage(const ColumnVector& column, EncodingSet encodings,
+                          PodBuffer<char>& output, std::vector<EncodedPage>& pages) {
   const size_t page_start = output.size();
-  EncodeDictionary(column, column, output);
+  EncodeDictionary(column, column, encodings, output);
   pages.push_back({column.row_count, static_cast<uint32_t>(output.size() - page_start)});
 }
 
-void EncodeKeyPage(const ColumnVector& keys, PodBuffer<char>& output,
+void EncodeKeyPage(const ColumnVector& keys, EncodingSet encodings, PodBuffer<char>& output,
                    std::vector<EncodedPage>& pages) {
-  PodBuffer<int64_t> sizes(keys.row_count);
-  PodBuffer<int64_t> shared_sizes(keys.row_count);
-  PodBuffer<char> suffixes(keys.bytes.size());
-  char* suffix = suffixes.data();
-  for (size_t row = 0; row < keys.row_count; ++row) {
-    const std::string_view key = keys.GetEntry(row);
-    const size_t shared_size = row == 0 ? 0 : CountSharedBytes(keys.GetEntry(row - 1), key);
-    sizes[row] = static_cast<int64_t>(key.size());
-    shared_sizes[row] = static_cast<int64_t>(shared_size);
-    CopyPadded(suffix, key.substr(shared_size));
-    suffix += key.size() - shared_size;
-  }
   const size_t page_start = output.size();
-  EncodeHeader(keys, {0, keys.row_count}, kSortedStrings, output);
-  EncodeIntegers(sizes, output);
-  EncodeIntegers(shared_sizes, output);
-  EncodeBytes({suffixes.data(), suffix}, 0, output);
+  EncodeSortedStrings(keys, {0, keys.row_count}, encodings, output);
   pages.push_back({keys.row_count, static_cast<uint32_t>(output.size() - page_start)});
 }
 
@@ -314,7 +385,9 @@ bool AppendDecodedPage(std::string_view page, uint32_t row_count, ColumnVector& 
   } else if (kind == kDictionaryStrings) {
     DecodeDictionary(reader, row_count, column);
   } else if (kind == kSortedStrings) {
-    DecodeSortedStrings(reader, row_count, column);
+    DecodeSortedStrings<0>(reader, row_count, column);
+  } else if (kind == kSuffixedStrings) {
+    DecodeSortedStrings<kSuffixBytes>(reader, row_count, column);
   } else {
     return false;
   }
@@ -341,13 +414,8 @@ bool TryForwardStringPage(const SharedBuffer& page, uint32_t row_count,
   DecodeIntegers(reader, sizes);
   if (!reader.ok()) return false;
   const size_t plain_size = SumSizes(sizes, reader);
-  const auto compressed_size = reader.ReadFixed<uint32_t>();
-  const std::string_view bytes =
-      reader.ReadBytes(compressed_size == 0 ? plain_size : compressed_size);
-  if (!reader.ok() || !reader.empty() || bytes.size() > plain_size ||
-      plain_size > bytes.size() * kMaxLz4Ratio) {
-    return false;
-  }
+  const auto [codec, bytes] = ReadStoredBytes(reader, plain_size);
+  if (!reader.ok() || !reader.empty() || codec == Codec::kZstandard) return false;
 
   const size_t first_row = output.GetRowCount();
   size_t end = output.GetValueByteCount();
@@ -355,7 +423,7 @@ bool TryForwardStringPage(const SharedBuffer& page, uint32_t row_count,
   for (size_t row = 0; row < row_count; ++row) {
     StoreFixed(ends + row * sizeof(int32_t), static_cast<int32_t>(end += sizes[row]));
   }
-  if (compressed_size == 0) {
+  if (codec == Codec::kNone) {
     bytes.copy(output.values().Extend(bytes.size()), bytes.size());
   } else {
     output.AppendCompressedValues(page.Slice(bytes), plain_size);

@@ -8,6 +8,7 @@
 
 #include "base/units.h"
 #include "storage/encoding/column_vector.h"
+#include "storage/encoding/encoding_set.h"
 
 namespace nyala::storage {
 
@@ -17,6 +18,12 @@ inline constexpr size_t kMaxColumnBytes = 64 * kMiB;
 // A merge stores a default of this size once per block. A shorter one ends no block early, and the
 // page encoder finds its repetitions.
 inline constexpr size_t kMinSharedDefaultBytes = 256;
+
+// Longer strings keep LZ4. They dominate the time of a merge, and scans forward them compressed.
+inline constexpr size_t kMaxZstandardStringBytes = 64;
+
+// A scan does not cache a block's column of this many pages.
+inline constexpr size_t kMinBulkPageCount = 8;
 
 struct EncodedPage {
   uint32_t row_count = 0;
@@ -28,17 +35,18 @@ struct EncodedPage {
 std::optional<ColumnVector> BuildStringDictionary(const ColumnVector& column, size_t max_bytes);
 
 // Appends the pages of `column`, which is plain and not empty, to `output`, and lists them in
-// `pages`. Only strings without a dictionary take several pages, of about `string_page_bytes`. The
-// integers of null rows are overwritten.
-void EncodeColumnPages(ColumnVector& column, size_t string_page_bytes, PodBuffer<char>& output,
+// `pages`. Only strings without a dictionary take several pages, of at most about
+// `string_page_bytes`. The integers of null rows are overwritten.
+void EncodeColumnPages(ColumnVector& column, schema::TypeKind kind, EncodingSet encodings,
+                       size_t string_page_bytes, PodBuffer<char>& output,
                        std::vector<EncodedPage>& pages);
 
 // Encodes strings that have a dictionary as one page.
-void EncodeDictionaryPage(const ColumnVector& column, PodBuffer<char>& output,
-                          std::vector<EncodedPage>& pages);
+void EncodeDictionaryPage(const ColumnVector& column, EncodingSet encodings,
+                          PodBuffer<char>& output, std::vector<EncodedPage>& pages);
 
 // Encodes sorted strings, none of them null, as one page.
-void EncodeKeyPage(const ColumnVector& keys, PodBuffer<char>& output,
+void EncodeKeyPage(const ColumnVector& keys, EncodingSet encodings, PodBuffer<char>& output,
                    std::vector<EncodedPage>& pages);
 
 // Appends the `row_count` rows of an untrusted page to `column`, which has not been narrowed.
@@ -47,7 +55,7 @@ void EncodeKeyPage(const ColumnVector& keys, PodBuffer<char>& output,
                                      ColumnVector& column);
 
 // Appends every row of a page of plain strings, without decompressing their contents. Returns
-// false, and appends nothing, if `page` is of another kind or is malformed.
+// false, and appends nothing, if `page` is of another kind, uses Zstandard or is malformed.
 bool TryForwardStringPage(const SharedBuffer& page, uint32_t row_count,
                           schema::ColumnBuilder& output);
 

@@ -1,20 +1,15 @@
 #include "storage/maintenance/compaction_job.h"
 
 #include "base/check.h"
-#include "storage/maintenance/garbage_measurement.h"
 
 namespace nyala::storage {
 namespace {
 
 constexpr uint64_t kCopyChunkBytes = 256 * kKiB;
-constexpr uint64_t kMaxMeasurementBytes = 2 * kMiB;
+// A stripe is the unit because its size follows the memory limit.
+constexpr uint64_t kPreloadedStripeCount = 16;
 
 }  // namespace
-
-uint64_t CompactionTask::GetInputBytes() const {
-  if (!measured_contents) return plan.GetInputBytes();
-  return std::min(SumSegmentBytes(measured_contents->segments->live), kMaxMeasurementBytes);
-}
 
 CompactionJob::CompactionJob(std::shared_ptr<SharedResources> resources, ExtentStore& extent_store,
                              std::vector<CompactionTask> tasks)
@@ -31,8 +26,6 @@ absl::StatusOr<bool> CompactionJob::RunStep() {
     CompactionTask& task = tasks_[task_index_];
     if (*task.is_cancelled || !task.read_status.ok()) {
       EndTask();
-    } else if (task.measured_contents) {
-      task.read_status = RunMeasurement(task);
     } else if (task.copies.size() < task.plan.relocated.size()) {
       task.read_status = ContinueCopy(task);
     } else {
@@ -76,12 +69,13 @@ absl::Status CompactionJob::ContinueMerge(CompactionTask& task) {
   }
   if (!merger_) {
     live_writer_.StartSegment(SegmentKind::kLive, *task.schema);
+    live_writer_.SetLayout(task.plan.layout);
     history_writer_.StartSegment(SegmentKind::kHistory, *task.schema);
-    merger_.emplace(
-        task.plan.merged,
-        SegmentMerger::Settings{*task.schema, task.history_floor, task.plan.keeps_tombstones,
-                                task.keeps_history_tombstones, task.shares_defaults},
-        resources_->caches, live_writer_, history_writer_);
+    SegmentMerger::Settings settings{*task.schema, task.history_floor, task.plan.keeps_tombstones,
+                                     task.keeps_history_tombstones, task.shares_defaults};
+    settings.max_preloaded_bytes = kPreloadedStripeCount * resources_->options.segment.stripe_bytes;
+    settings.dropped_tombstone_timestamp = task.plan.dropped_tombstone_timestamp;
+    merger_.emplace(task.plan.merged, settings, resources_->caches, live_writer_, history_writer_);
   }
   const uint64_t previous_bytes = merger_->merged_bytes();
   NYALA_RETURN_IF_ERROR(merger_->MergeRows(remaining_bytes_));
@@ -92,13 +86,6 @@ absl::Status CompactionJob::ContinueMerge(CompactionTask& task) {
     }
     EndTask();
   }
-  return absl::OkStatus();
-}
-
-absl::Status CompactionJob::RunMeasurement(CompactionTask& task) {
-  NYALA_ASSIGN_OR_RETURN(task.garbage, MeasureGarbage(*task.measured_contents, task.history_floor));
-  remaining_bytes_ -= static_cast<int64_t>(task.GetInputBytes());
-  EndTask();
   return absl::OkStatus();
 }
 

@@ -15,11 +15,7 @@
 
 namespace nyala::storage {
 
-// Either runs `plan`, or measures the garbage of `measured_contents`.
 struct CompactionTask {
-  // About the bytes that it reads.
-  uint64_t GetInputBytes() const;
-
   uint64_t store_id = 0;
   CancellationFlag is_cancelled;
   CompactionPlan plan;
@@ -27,12 +23,10 @@ struct CompactionTask {
   Timestamp history_floor = 0;
   bool keeps_history_tombstones = false;
   bool shares_defaults = false;
-  std::shared_ptr<const TabletContents> measured_contents;
 
   absl::Status read_status;  // After an error, the outputs are not used.
   std::vector<SegmentFile::PendingSegment> merge_outputs;  // At most one of each kind.
   std::vector<SegmentFile::PendingSegment> copies;         // Of each of plan.relocated.
-  std::vector<SegmentGarbage> garbage;  // Of each live segment of `measured_contents`.
 };
 
 class CompactionJob {
@@ -58,7 +52,6 @@ class CompactionJob {
   // Each does a part of the current task, and charges it to `remaining_bytes_`.
   absl::Status ContinueCopy(CompactionTask& task);
   absl::Status ContinueMerge(CompactionTask& task);
-  absl::Status RunMeasurement(CompactionTask& task);
   void EndTask();
 
   const std::shared_ptr<SharedResources> resources_;

@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <span>
 
+#include "storage/maintenance/clip_policy.h"
+
 namespace nyala::storage {
 namespace {
 
 using Segments = std::span<const SegmentRef>;
 
-// Bounds a merge's memory, which holds one block of each input.
-constexpr size_t kMaxMergedSegmentCount = 32;
 // The share of garbage at which segments are merged. Each rewritten byte then frees this much.
 constexpr double kBusyGarbageShare = 1.0 / 2;
 constexpr double kIdleGarbageShare = 1.0 / 8;
@@ -33,13 +33,14 @@ Segments FindTier(Segments segments, uint64_t fan_in, uint64_t min_tier_bytes) {
 struct MergeEstimate {
   // With margins for the error of the measurement, and for another encoding.
   uint64_t GetOutputBytes() const {
-    const uint64_t kept_bytes = input_bytes - freed_bytes;
-    return kept_bytes + std::min(kept_bytes, freed_bytes) / 8 + kept_bytes / 32;
+    const uint64_t kept_bytes = input_bytes - freed_bytes - clipped_bytes;
+    return kept_bytes + std::min(kept_bytes, freed_bytes + clipped_bytes) / 8 + kept_bytes / 32;
   }
 
   uint64_t input_bytes = 0;
   uint64_t garbage_bytes = 0;
-  uint64_t freed_bytes = 0;  // The part of the garbage that does not move to history.
+  uint64_t freed_bytes = 0;    // The part of the garbage that does not move to history.
+  uint64_t clipped_bytes = 0;  // Likewise, but the other child of a split may still use them.
 };
 
 // `inputs` is a suffix of `live`.
@@ -52,9 +53,15 @@ MergeEstimate EstimateMerge(Segments inputs, Segments live, const CompactionCont
     const uint64_t tombstone_bytes = drops_tombstones ? garbage.tombstone_bytes : 0;
     const uint64_t expired_bytes =
         garbage.max_end <= context.history_floor ? garbage.removed_bytes : garbage.expired_bytes;
+    const SegmentClip* clip = segment->summary.clip.get();
+    const uint64_t clipped_bytes =
+        clip != nullptr && clip->is_share_measured ? segment->GetClippedBytes() : 0;
+    const uint64_t own_bytes = segment->GetSize() - clipped_bytes;
     estimate.input_bytes += segment->GetSize();
-    estimate.garbage_bytes += std::min(garbage.removed_bytes + tombstone_bytes, segment->GetSize());
-    estimate.freed_bytes += std::min(expired_bytes + tombstone_bytes, segment->GetSize());
+    estimate.clipped_bytes += clipped_bytes;
+    estimate.garbage_bytes +=
+        clipped_bytes + std::min(garbage.removed_bytes + tombstone_bytes, own_bytes);
+    estimate.freed_bytes += std::min(expired_bytes + tombstone_bytes, own_bytes);
   }
   return estimate;
 }
@@ -122,6 +129,11 @@ Segments ChooseLiveSegments(const SegmentSet& segments, const CompactionContext&
   }
   if (IsMergeAmortized(segments, context.extra_visit_count, options))
     return limit(live, budget.available_bytes);
+  if (const Segments inputs =
+          FindSegmentsForRowGroups(live, budget.available_bytes, options.GetSegmentOptions());
+      !inputs.empty()) {
+    return inputs.first(std::min(inputs.size(), kMaxMergedSegmentCount));
+  }
   const Segments tier = limit(FindTier(live, options.compaction_fan_in, options.min_tier_bytes),
                               budget.available_bytes);
   if (!tier.empty()) return tier;
@@ -147,6 +159,11 @@ std::vector<SegmentRef> ChooseHistorySegments(Segments history, const StorageOpt
 
 uint64_t CompactionPlan::GetInputBytes() const {
   return SumSegmentBytes(merged) + SumSegmentBytes(relocated);
+}
+
+bool CompactionPlan::HasInput(const Segment* segment) const {
+  const auto is_same = [&](const SegmentRef& input) { return input.get() == segment; };
+  return std::ranges::any_of(merged, is_same) || std::ranges::any_of(relocated, is_same);
 }
 
 // The oldest segment may have much larger rows than those that supersede them.
@@ -181,7 +198,8 @@ bool IsMergeAmortized(const SegmentSet& segments, uint64_t extra_visit_count,
 }
 
 CompactionPlan PlanCompaction(const SegmentSet& segments, const CompactionContext& context) {
-  CompactionPlan plan;
+  CompactionPlan plan = PlanClipRemoval(segments, context);
+  if (!plan.empty()) return plan;
   const SpaceBudget& budget = context.budget;
   const Segments live = ChooseLiveSegments(segments, context, plan);
   if (live.empty()) {
@@ -191,6 +209,8 @@ CompactionPlan PlanCompaction(const SegmentSet& segments, const CompactionContex
     plan.merged.assign(merged.begin(), merged.end());
   } else {
     plan.merged.assign(live.begin(), live.end());
+    plan.layout = ChooseMergeLayout(live, context.is_idle, budget.available_bytes,
+                                    context.options.GetSegmentOptions());
     plan.keeps_tombstones =
         live.size() < segments.live.size() || context.schema.version_column_index();
   }
@@ -203,6 +223,21 @@ CompactionPlan PlanCompaction(const SegmentSet& segments, const CompactionContex
       }
     }
   }
+  return plan;
+}
+
+// It waits for two tiers' worth of segments. Otherwise such merges could overlap without end, and
+// PlanCompaction() would never run.
+CompactionPlan PlanConcurrentMerge(Segments newer_segments, const CompactionContext& context) {
+  const StorageOptions& options = context.options;
+  if (newer_segments.size() < size_t{2} * options.compaction_fan_in) return {};
+  const Segments tier =
+      LimitBytes(FindTier(newer_segments, options.compaction_fan_in, options.min_tier_bytes),
+                 context.budget.available_bytes);
+  if (tier.empty()) return {};
+  CompactionPlan plan{.merged = {tier.begin(), tier.end()}};
+  plan.layout = ChooseMergeLayout(tier, context.is_idle, context.budget.available_bytes,
+                                  options.GetSegmentOptions());
   return plan;
 }
 

@@ -7,17 +7,24 @@
 #include "schema/schema.h"
 #include "storage/extent_store.h"
 #include "storage/segment/segment.h"
+#include "storage/segment/segment_layout.h"
 #include "storage/storage_options.h"
 
 namespace nyala::storage {
 
+// Bounds a merge's memory, which holds one block of each input.
+inline constexpr size_t kMaxMergedSegmentCount = 32;
+
 struct CompactionPlan {
   bool empty() const { return merged.empty() && relocated.empty(); }
   uint64_t GetInputBytes() const;
+  bool HasInput(const Segment* segment) const;
 
   // Segments of one kind that are replaced by their merge. Live ones are consecutive.
   std::vector<SegmentRef> merged;
   bool keeps_tombstones = true;
+  Timestamp dropped_tombstone_timestamp = 0;  // Tombstones up to it are never kept.
+  SegmentLayout layout = {};                  // Of a live output.
   // Segments in sparse files, which are copied unchanged.
   std::vector<SegmentRef> relocated;
   // The output of `merged`, if that removes garbage. New rows must leave this space free.
@@ -52,5 +59,9 @@ bool IsMergeAmortized(const SegmentSet& segments, uint64_t extra_visit_count,
                       const StorageOptions& options);
 
 CompactionPlan PlanCompaction(const SegmentSet& segments, const CompactionContext& context);
+
+// For a tablet with running compactions. `newer_segments` are the live ones after all their inputs.
+CompactionPlan PlanConcurrentMerge(std::span<const SegmentRef> newer_segments,
+                                   const CompactionContext& context);
 
 }  // namespace nyala::storage

@@ -8,67 +8,42 @@ namespace {
 // A tablet is idle after this many maintenance passes without a write.
 constexpr uint8_t kIdlePassCount = 3;
 // Row counts do not reveal the deletion of a few large rows. So after this many passes, a tablet
-// with segments is flushed and measured, however few rows were written.
+// with segments is flushed, however few rows were written.
 constexpr uint8_t kPeriodicPassCount = 30;
 // Rows that supersede less than one of this many parts of a tablet wait for the periodic pass.
-constexpr uint64_t kMeasurementStepCount = 32;
+constexpr uint64_t kGarbageStepCount = 32;
 // A tablet that is being written is flushed early if that may free this many times its memtable.
 constexpr uint64_t kMinFreedBytesPerFlushedByte = 4;
 
 }  // namespace
 
-void CompactionState::AddUnmeasuredRows(uint64_t row_count) {
-  unmeasured_row_count_ = std::min<uint64_t>(unmeasured_row_count_ + row_count, UINT32_MAX);
-}
-
 void CompactionState::RecordMaintenancePass() {
   if (idle_pass_count_ < kIdlePassCount) ++idle_pass_count_;
-  // The measurement follows the flush, which the previous pass has requested.
-  if (pass_count_ == kPeriodicPassCount) {
-    pass_count_ = 0;
-    is_periodic_measurement_due_ = true;
-  }
+  if (pass_count_ == kPeriodicPassCount) pass_count_ = 0;
   ++pass_count_;
 }
 
 bool CompactionState::IsIdle() const { return idle_pass_count_ == kIdlePassCount; }
 
-bool CompactionState::IsMeasurementDue(std::span<const SegmentRef> live,
-                                       const CompactionContext& context, bool is_flushing) const {
-  const uint64_t live_bytes = SumSegmentBytes(live);
-  if (live.empty() || live_bytes < context.options.min_tier_bytes) return false;
-  if (is_periodic_measurement_due_ && !is_flushing) {
-    return unmeasured_row_count_ > 0 || HasDroppedColumn(live[0]->summary, context.schema);
+void CompactionState::StartCompaction(const CompactionPlan& plan,
+                                      std::span<const SegmentRef> live) {
+  const Segment* newest_input = (plan.merged.empty() ? plan.relocated : plan.merged).front().get();
+  for (const SegmentRef& segment : live) {
+    if (plan.HasInput(segment.get())) newest_input = segment.get();
   }
-  const uint64_t added_bytes = EstimateSupersededBytes(live, unmeasured_row_count_);
-  return added_bytes > live_bytes / kMeasurementStepCount &&
-         IsGarbageMergeDue(live, added_bytes, context);
+  newest_inputs_.push_front(newest_input);
+  if (std::ranges::equal(plan.merged, live)) extra_visit_count_ = 0;
 }
 
-bool CompactionState::TryStartMeasurement(std::span<const SegmentRef> live,
-                                          const CompactionContext& context, bool is_flushing) {
-  // Frequent flushes must not cause only measurements.
-  if (is_measurement_unused_) {
-    is_measurement_unused_ = false;
-    return false;
-  }
-  const bool is_due = IsMeasurementDue(live, context, is_flushing);
-  if (!is_flushing) is_periodic_measurement_due_ = false;
-  if (!is_due) return false;
-  is_job_running_ = is_measurement_unused_ = true;
-  unmeasured_row_count_ = 0;
-  return true;
+void CompactionState::EndCompaction(const CompactionPlan& plan) {
+  newest_inputs_.remove_if([&](const Segment* segment) { return plan.HasInput(segment); });
 }
 
-void CompactionState::StartCompaction(bool merges_all_segments) {
-  is_job_running_ = true;
-  if (merges_all_segments) extra_visit_count_ = 0;
-}
-
-void CompactionState::AbandonJob() {
-  // The next periodic measurement replaces one that has failed.
-  if (is_measurement_unused_) AddUnmeasuredRows(1);
-  is_job_running_ = false;
+std::span<const SegmentRef> CompactionState::GetUnclaimedSegments(
+    std::span<const SegmentRef> live) const {
+  size_t start = live.size();
+  while (start > 0 && std::ranges::count(newest_inputs_, live[start - 1].get()) == 0) --start;
+  return live.subspan(start);
 }
 
 bool CompactionState::IsEarlyFlushDue(std::span<const SegmentRef> live,
@@ -79,7 +54,7 @@ bool CompactionState::IsEarlyFlushDue(std::span<const SegmentRef> live,
   if (pass_count_ == kPeriodicPassCount) return live_bytes >= context.options.min_tier_bytes;
   return (context.is_idle || std::min(superseded_bytes, live_bytes) >=
                                  kMinFreedBytesPerFlushedByte * unflushed_bytes) &&
-         superseded_bytes > live_bytes / kMeasurementStepCount &&
+         superseded_bytes > live_bytes / kGarbageStepCount &&
          IsGarbageMergeDue(live, superseded_bytes, context);
 }
 

@@ -79,6 +79,7 @@ void FlushMemtable(const Memtable& memtable, bool keeps_tombstones, FlushTask& t
   bool has_history = false;
   Timestamp first_timestamp = kNeverSuperseded;
   RowAppender live(writer, SegmentKind::kLive, *memtable.schema());
+  writer.SetLayout({memtable.memory_bytes()});
   VisitVersions(index->versions, [&](const SortedVersion& row) {
     first_timestamp = std::min(first_timestamp, row.begin);
     has_history |= is_history(row);

@@ -31,13 +31,19 @@ class FlushJob {
  public:
   FlushJob(std::shared_ptr<SharedResources> resources, ExtentStore& extent_store,
            std::vector<FlushTask> tasks)
-      : resources_(std::move(resources)), file_(extent_store), tasks_(std::move(tasks)) {}
+      : resources_(std::move(resources)),
+        file_(extent_store.CreateFlushFileWriter()),
+        tasks_(std::move(tasks)) {}
 
   // Blocks. On success, the outputs of the tasks that were not cancelled are durable in file().
   absl::Status Run();
 
   std::vector<FlushTask>& tasks() { return tasks_; }
   const SegmentFile& file() const { return file_; }
+
+  // Set by the FlushQueue.
+  MonotonicTime submission_time;
+  MonotonicTime start_time;
 
  private:
   const std::shared_ptr<SharedResources> resources_;

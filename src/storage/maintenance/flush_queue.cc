@@ -24,23 +24,6 @@ void FlushQueue::AddTask(FlushTask task) {
   if (ready_tasks_.size() == 1) runtime_.executor.RunAfterIo([this] { StartJobs(); });
 }
 
-void FlushQueue::DelayTask(FlushTask task, uint64_t compaction_bytes) {
-  runtime_.metrics.CountEvent("storage_delayed_flushes_total");
-  delayed_tasks_.push_back({std::move(task), compaction_bytes});
-}
-
-void FlushQueue::CreditCompactionBytes(uint64_t byte_count) {
-  for (; !delayed_tasks_.empty(); delayed_tasks_.pop_front()) {
-    DelayedTask& delayed = delayed_tasks_.front();
-    if (delayed.remaining_bytes > byte_count) {
-      delayed.remaining_bytes -= byte_count;
-      return;
-    }
-    byte_count -= delayed.remaining_bytes;
-    AddTask(std::move(delayed.task));
-  }
-}
-
 void FlushQueue::StartJobs() {
   std::vector<FlushTask> tasks;
   uint64_t bytes = 0;
@@ -61,8 +44,12 @@ void FlushQueue::StartJobs() {
 
 void FlushQueue::RunJob(std::vector<FlushTask> tasks) {
   auto job = std::make_unique<FlushJob>(resources_, extent_store_, std::move(tasks));
-  const auto run = [running = job.get()] { return running->Run(); };
-  ComputeOnWorker(runtime_.executor, WorkQueue::kBackground, run,
+  job->submission_time = runtime_.clock.GetMonotonicTime();
+  const auto run = [&clock = runtime_.clock, running = job.get()] {
+    running->start_time = clock.GetMonotonicTime();
+    return running->Run();
+  };
+  ComputeOnWorker(runtime_.executor, WorkQueue::kFlush, run,
                   [this, job = std::move(job)](const absl::Status& status) {
                     status.ok() ? CompleteJob(*job) : RetryJobLater(*job, status);
                   });

@@ -1,7 +1,6 @@
 // Packs the flushes of many stores into jobs, and runs each job until it succeeds.
 #pragma once
 
-#include <deque>
 #include <vector>
 
 #include "absl/container/btree_set.h"
@@ -21,21 +20,11 @@ class FlushQueue {
   // The tasks of one loop iteration share jobs.
   void AddTask(FlushTask task);
 
-  // Adds `task` after the earlier delayed ones, once `compaction_bytes` more have been credited.
-  void DelayTask(FlushTask task, uint64_t compaction_bytes);
-  void CreditCompactionBytes(uint64_t byte_count);
-  bool has_delayed_tasks() const { return !delayed_tasks_.empty(); }
-
   // Whether a flush that is still needed has failed several times in a row.
   bool is_stalled() const { return !stalled_store_ids_.empty(); }
   bool IsStalled(uint64_t store_id) const { return stalled_store_ids_.contains(store_id); }
 
  private:
-  struct DelayedTask {
-    FlushTask task;
-    uint64_t remaining_bytes = 0;
-  };
-
   void StartJobs();
   void RunJob(std::vector<FlushTask> tasks);
   void CompleteJob(FlushJob& job);
@@ -46,7 +35,6 @@ class FlushQueue {
   ExtentStore& extent_store_;
   absl::AnyInvocable<void(FlushJob&)> on_flushed_;
   std::vector<FlushTask> ready_tasks_;
-  std::deque<DelayedTask> delayed_tasks_;
   std::vector<FlushTask> failed_tasks_;
   absl::btree_set<uint64_t> stalled_store_ids_;
   bool is_failing_ = false;

@@ -55,6 +55,8 @@ absl::StatusOr<std::vector<VersionRange>> FindDamage(const SegmentSet& segments,
       reader.TolerateDamagedChunks();
       NYALA_RETURN_IF_ERROR(reader.LoadIndex());
       for (const BlockEntry& block : reader.index().blocks) {
+        const SegmentClip* clip = segment->summary.clip.get();
+        if (clip != nullptr && !clip->OverlapsKeys(block.first_key, block.last_key)) continue;
         absl::Status status = FindBlockDamage(reader, block, ranges);
         if (status.ok()) continue;
         if (!absl::IsDataLoss(status)) return status;

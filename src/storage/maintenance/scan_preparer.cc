@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
-#include "storage/segment/segment_marks.h"
+#include "storage/segment/delete_vector_finder.h"
 
 namespace nyala::storage {
 namespace {
@@ -24,22 +24,21 @@ constexpr uint64_t kReadBytesPerNewRow = 64;
 // Newest first, because those segments are the most likely to be cached and to be scanned.
 absl::Status PrepareTablet(const PreparationTask& task) {
   const TabletContents& contents = *task.contents;
-  // A frozen memtable will soon be a segment, so only the marks may need its index.
+  // A frozen memtable will soon be a segment, so only the delete vectors may need its index.
   if (!contents.memtables.empty()) contents.memtables.back().LockScanIndex();
 
   uint64_t read_budget_bytes = task.new_row_count * kReadBytesPerNewRow;
-  std::vector<SegmentReader> readers;
-  readers.reserve(contents.segments->live.size());
-  for (const SegmentRef& segment : contents.segments->live) {
-    readers.emplace_back(*segment, contents.resources->caches);
-    readers.back().EnableChunkReads();
-    readers.back().SetReadBudget(read_budget_bytes);
+  std::vector<SegmentReader> readers = CreateLiveReaders(contents);
+  for (SegmentReader& reader : readers) {
+    reader.EnableChunkReads();
+    reader.SetReadBudget(read_budget_bytes);
   }
-  MarkFinder mark_finder(contents, readers);
+  DeleteVectorFinder vector_finder(contents, readers);
   for (size_t index = readers.size(); index-- > 0;) {
     NYALA_RETURN_IF_ERROR(readers[index].LoadIndex());
     for (const BlockEntry& block : readers[index].index().blocks) {
-      NYALA_RETURN_IF_ERROR(mark_finder.GetMarks(index, block, contents.last_timestamp).status());
+      NYALA_RETURN_IF_ERROR(
+          vector_finder.GetVector(index, block, contents.last_timestamp).status());
     }
   }
   return absl::OkStatus();

@@ -1,4 +1,4 @@
-// Merge on write: a leader indexes and transposes its new versions, and marks the rows that
+// Merge on write: a leader indexes and transposes its new versions, and finds the rows that
 // they supersede, before a scan asks for that. The results are only caches, which a scan completes
 // where they are missing. See journal/decisions/merge-on-write.md.
 #pragma once

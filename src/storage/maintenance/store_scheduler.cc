@@ -1,7 +1,9 @@
 #include "storage/maintenance/store_scheduler.h"
 
 #include <algorithm>
+#include <functional>
 
+#include "absl/strings/str_format.h"
 #include "base/check.h"
 #include "runtime/scheduler.h"
 #include "storage/encoding/integer_encoding.h"
@@ -14,8 +16,10 @@ namespace {
 constexpr Duration kMemoryCheckInterval = 10ms;
 // Lets the tablets of one scan share a job and a file.
 constexpr Duration kCompactionBatchingDelay = 100ms;
-// At `max_live_segment_count`. It is about the write amplification of a large tablet.
-constexpr uint64_t kCompactedBytesPerFlushedByte = 4;
+// From this backlog on, a store is compacted before the others.
+constexpr double kUrgentBacklog = 0.75;
+// See IsOverSegmentLimit(). A leader's pacing stays far below it.
+constexpr double kMaxBacklog = 3;
 constexpr int kSpaceChecksPerMaintenance = 10;
 // Smaller memtables hardly affect the level of the disk space.
 constexpr uint64_t kMinSpaceFlushThresholdBytes = 1 * kMiB;
@@ -50,12 +54,21 @@ StoreScheduler::StoreScheduler(const Runtime& runtime, const StorageOptions& opt
       history_pins_(options.scan_pin_duration, runtime.clock.GetMonotonicTime()),
       flush_queue_(runtime, resources_, extent_store,
                    [this](FlushJob& job) { CompleteFlush(job); }),
+      slow_flush_log_(runtime.logger, runtime.metrics.GetMetric("slow_flushes_total"),
+                      "flush with full memtables"),
       scan_preparer_(runtime, resources_->options,
                      [this](uint64_t store_id) {
                        SegmentedStore* store = FindStore(store_id);
                        return store == nullptr ? std::nullopt
                                                : std::optional(store->StartScanPreparation());
                      }),
+      delete_vector_updater_(
+          runtime, resources_->options, extent_store,
+          [this](uint64_t store_id) {
+            SegmentedStore* store = FindStore(store_id);
+            return store == nullptr ? std::nullopt : store->PlanDeleteVectorTask();
+          },
+          std::bind_front(&StoreScheduler::CompleteDeleteVectorTask, this)),
       pressure_timer_(runtime.executor),
       compaction_timer_(runtime.executor),
       maintenance_timer_(runtime.executor) {
@@ -156,22 +169,21 @@ void StoreScheduler::FlushLargestStores() {
   ScheduleMemoryCheck(kMemoryCheckInterval);
 }
 
-// A delayed flush fills the memtables, which slows leaders and followers alike. The delay grows
-// with the backlog, but it lasts only while compactions make progress.
-void StoreScheduler::SubmitFlush(FlushTask task) {
-  const SegmentedStore* store = FindStore(task.store_id);
-  const uint64_t segment_count = store == nullptr ? 0 : store->live_segment_count();
-  const uint64_t max_count = options().max_live_segment_count;
-  if (segment_count <= max_count || running_compactions_.empty()) {
-    return flush_queue_.AddTask(std::move(task));
-  }
-  const uint64_t compaction_bytes =
-      task.GetMemoryBytes() * kCompactedBytesPerFlushedByte * segment_count / max_count;
-  flush_queue_.DelayTask(std::move(task), compaction_bytes);
-  UpdateCompactionShare();
+// Writes wait for a flush only while the memtables exceed their budget.
+void StoreScheduler::RecordFlushDuration(const FlushJob& job) {
+  if (!IsOverMemoryBudget()) return;
+  const MonotonicTime now = runtime_.clock.GetMonotonicTime();
+  slow_flush_log_.RecordOperation(now - job.submission_time, now, [&] {
+    return absl::StrFormat("%d ms without a thread, %d KiB at a limit of %d MiB/s",
+                           (job.start_time - job.submission_time) / 1ms,
+                           job.file().appended_bytes() / kKiB,
+                           runtime_.scheduler.GetBytesPerSecond(PacedResource::kDiskWrites) / kMiB);
+  });
 }
 
 void StoreScheduler::CompleteFlush(FlushJob& job) {
+  RecordFlushDuration(job);
+  compaction_pacer_.RecordFlush(job.file().appended_bytes(), runtime_.clock.GetMonotonicTime());
   std::vector<SegmentRef> outputs;
   for (FlushTask& task : job.tasks()) {
     SegmentedStore* store = FindStore(task.store_id);
@@ -183,10 +195,39 @@ void StoreScheduler::CompleteFlush(FlushJob& job) {
     QueueForCompaction(task.store_id);
     store->CompleteFlush(outputs);
   }
+  RefreshViews(job);
   StartCompactions();
 }
 
+std::shared_ptr<ReplaceableContents> StoreScheduler::RegisterView(
+    std::shared_ptr<const TabletContents> contents, Timestamp timestamp) {
+  return view_refresher_.AddView(std::move(contents), timestamp,
+                                 runtime_.clock.GetMonotonicTime() + options().scan_pin_duration);
+}
+
+void StoreScheduler::RefreshViews(FlushJob& job) {
+  std::vector<uint64_t> store_ids;
+  for (const FlushTask& task : job.tasks()) store_ids.push_back(task.store_id);
+  std::ranges::sort(store_ids);
+  const int64_t view_count = view_refresher_.RefreshViews(
+      store_ids, runtime_.clock.GetMonotonicTime(),
+      [this](uint64_t store_id, const schema::Schema& schema, Timestamp timestamp) {
+        SegmentedStore* store = FindStore(store_id);
+        return store == nullptr ? nullptr : store->RecaptureContents(schema, timestamp);
+      });
+  runtime_.metrics.GetMetric("storage_refreshed_views_total").Add(view_count);
+}
+
+void StoreScheduler::CompleteDeleteVectorTask(uint64_t store_id, const absl::Status& read_status) {
+  if (absl::IsDataLoss(read_status)) return ReportCorruption(store_id, read_status);
+  SegmentedStore* store = FindStore(store_id);
+  if (store == nullptr || !read_status.ok()) return;
+  store->RecordDeleteVectors();
+  RequestCompactionSoon(store_id);
+}
+
 void StoreScheduler::QueueForCompaction(uint64_t store_id) {
+  delete_vector_updater_.QueueStore(store_id);
   if (queued_store_ids_.insert(store_id).second) compaction_queue_.push_back(store_id);
 }
 
@@ -203,6 +244,12 @@ void StoreScheduler::StartCompactions() {
     std::vector<CompactionTask> tasks;
     SpaceBudget budget = extent_store_.GetSpaceBudget();
     SubtractBytes(budget, CountReservedBytes());
+    // Low space needs the merges of garbage, whatever the segment count.
+    if (!budget.is_low) {
+      std::stable_partition(
+          compaction_queue_.begin(), compaction_queue_.end(),
+          [this](uint64_t store_id) { return GetBacklog(store_id) >= kUrgentBacklog; });
+    }
     const uint64_t max_bytes = std::min(options().packed_file_bytes, budget.writable_bytes / 8);
     uint64_t reserved_bytes = 0;
     uint64_t bytes = 0;
@@ -211,7 +258,7 @@ void StoreScheduler::StartCompactions() {
       queued_store_ids_.erase(compaction_queue_.front());
       compaction_queue_.pop_front();
       if (auto task = store == nullptr ? std::nullopt : store->StartCompaction(budget)) {
-        bytes += task->GetInputBytes();
+        bytes += task->plan.GetInputBytes();
         reserved_bytes += task->plan.reserved_bytes;
         SubtractBytes(budget, task->plan.reserved_bytes);
         tasks.push_back(*std::move(task));
@@ -272,19 +319,26 @@ void StoreScheduler::ReportPendingWrites() {
   extent_store_.SetPendingWrites({merge_bytes, flush_queue_.is_stalled()});
 }
 
+double StoreScheduler::GetBacklog(uint64_t store_id) const {
+  const SegmentedStore* store = FindStore(store_id);
+  if (store == nullptr) return 0;
+  return static_cast<double>(store->live_segment_count()) / options().max_live_segment_count;
+}
+
 // The guaranteed share rises with the square of the backlog. It is whole once writes wait for
-// compactions, through delayed flushes or for lack of space.
+// compactions, through pacing or for lack of space.
 void StoreScheduler::UpdateCompactionShare() {
-  double backlog =
-      flush_queue_.has_delayed_tasks() || extent_store_.GetSpaceBudget().is_low ? 1 : 0;
+  double backlog = extent_store_.GetSpaceBudget().is_low ? 1 : 0;
   for (const RunningCompaction& running : running_compactions_) {
     for (const CompactionTask& task : running.job->tasks()) {
-      if (const SegmentedStore* store = FindStore(task.store_id)) {
-        backlog = std::max(backlog, static_cast<double>(store->live_segment_count()) /
-                                        options().max_live_segment_count);
-      }
+      backlog = std::max(backlog, GetBacklog(task.store_id));
     }
   }
+  is_over_segment_limit_ = backlog > kMaxBacklog;
+  for (const uint64_t store_id : compaction_queue_) {
+    backlog = std::max(backlog, GetBacklog(store_id));
+  }
+  backlog_ = backlog;
   runtime_.scheduler.SetMinWorkerLimit(SchedulingGroup::kCompaction,
                                        backlog * backlog * options().max_concurrent_compactions);
 }
@@ -295,24 +349,29 @@ void StoreScheduler::RunCompactionStep(std::unique_ptr<CompactionJob> job) {
                   [this, job = std::move(job)](const absl::StatusOr<bool>& is_complete) mutable {
                     const auto running =
                         std::ranges::find(running_compactions_, job.get(), &RunningCompaction::job);
+                    const MonotonicTime next_step_time = compaction_pacer_.ChargeBytes(
+                        job->GetWrittenBytes() - running->written_bytes, backlog_,
+                        runtime_.scheduler.GetDiskContention(), runtime_.clock.GetMonotonicTime());
                     running->written_bytes = job->GetWrittenBytes();
                     if (is_complete.ok() && running->written_bytes > 0) ExtendReservations();
                     if (is_complete.ok() && !*is_complete) {
                       ReportPendingWrites();
-                      flush_queue_.CreditCompactionBytes(options().compaction_step_bytes);
-                      UpdateCompactionShare();
-                      return RunCompactionStep(std::move(job));
+                      return ContinueCompaction(std::move(job), next_step_time);
                     }
                     running_compactions_.erase(running);
                     CompleteCompaction(*job, is_complete.status());
                     // The next plans must see which files the inputs leave sparse.
                     job.reset();
                     StartCompactions();
-                    // Without a running compaction, no further credit would arrive.
-                    flush_queue_.CreditCompactionBytes(!running_compactions_.empty()
-                                                           ? options().compaction_step_bytes
-                                                           : UINT64_MAX);
                   });
+}
+
+void StoreScheduler::ContinueCompaction(std::unique_ptr<CompactionJob> job,
+                                        MonotonicTime start_time) {
+  if (start_time <= runtime_.clock.GetMonotonicTime()) return RunCompactionStep(std::move(job));
+  runtime_.metrics.CountEvent("storage_compaction_pauses_total");
+  runtime_.executor.ScheduleTimer(
+      start_time, [this, job = std::move(job)]() mutable { RunCompactionStep(std::move(job)); });
 }
 
 void StoreScheduler::CompleteCompaction(const CompactionJob& job,
@@ -324,14 +383,8 @@ void StoreScheduler::CompleteCompaction(const CompactionJob& job,
   for (const CompactionTask& task : job.tasks()) {
     SegmentedStore* store = FindStore(task.store_id);
     if (store == nullptr) continue;
-    if (!task.garbage.empty()) {
-      metrics.CountEvent("storage_garbage_measurements_total");
-      store->CompleteMeasurement(task.measured_contents->segments->live, task.garbage);
-      QueueForCompaction(task.store_id);
-      continue;
-    }
     if (!write_status.ok() || !task.read_status.ok()) {
-      store->AbandonCompaction();
+      store->AbandonCompaction(task.plan);
       // New rows must not take the space of the output before the next attempt.
       if (!write_status.ok()) SetBlockedMergeBytes(task.store_id, task.plan.reserved_bytes);
       if (absl::IsDataLoss(task.read_status)) {

@@ -3,14 +3,19 @@
 
 #include <deque>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
+#include "runtime/slow_operation_log.h"
 #include "storage/history_pins.h"
 #include "storage/maintenance/compaction_job.h"
+#include "storage/maintenance/compaction_pacer.h"
+#include "storage/maintenance/delete_vector_updater.h"
 #include "storage/maintenance/flush_queue.h"
 #include "storage/maintenance/scan_preparer.h"
+#include "storage/maintenance/view_refresher.h"
 #include "storage/storage_engine.h"
 #include "storage/tablet_contents.h"
 
@@ -38,6 +43,7 @@ class StoreScheduler final : public StorageEngine {
   bool IsOverTwiceMemoryBudget() const override {
     return GetMemtableBytes() > 2 * options().memtable_budget_bytes;
   }
+  bool IsOverSegmentLimit() const override { return is_over_segment_limit_; }
   void SetMemoryReleaseCallback(std::function<void()> callback) override {
     resources_->on_memory_released = std::move(callback);
   }
@@ -65,10 +71,15 @@ class StoreScheduler final : public StorageEngine {
   }
   void RemoveUnflushedBytes(uint64_t bytes) { unflushed_bytes_ -= bytes; }
 
+  // For a scan view that holds memtables, and whose timestamp has just been pinned.
+  std::shared_ptr<ReplaceableContents> RegisterView(std::shared_ptr<const TabletContents> contents,
+                                                    Timestamp timestamp);
+
   void RequestCheckpointSoon(uint64_t store_id);
-  void SubmitFlush(FlushTask task);
+  void SubmitFlush(FlushTask task) { flush_queue_.AddTask(std::move(task)); }
+  bool HasRunningCompactions() const { return !running_compactions_.empty(); }
   bool IsFlushStalled(uint64_t store_id) const { return flush_queue_.IsStalled(store_id); }
-  // The store is asked for a compaction when a job can start.
+  // The store is asked for a compaction, and for a DeleteVectorTask, when a job can start.
   void QueueForCompaction(uint64_t store_id);
   void RequestCompactionSoon(uint64_t store_id);  // Also starts the queued compactions.
   // See CompactionPlan::blocked_bytes.
@@ -93,14 +104,20 @@ class StoreScheduler final : public StorageEngine {
   void ScheduleMemoryCheck(Duration delay);
   void FlushLargestStores();
 
+  void RecordFlushDuration(const FlushJob& job);
   void CompleteFlush(FlushJob& job);
+  void RefreshViews(FlushJob& job);
+  void CompleteDeleteVectorTask(uint64_t store_id, const absl::Status& read_status);
 
   void StartCompactions();
+  // The live segments of a store, as a fraction of `max_live_segment_count`.
+  double GetBacklog(uint64_t store_id) const;
   void UpdateCompactionShare();
   uint64_t CountReservedBytes() const;
   void ExtendReservations();
   void ReportPendingWrites();
   void RunCompactionStep(std::unique_ptr<CompactionJob> job);
+  void ContinueCompaction(std::unique_ptr<CompactionJob> job, MonotonicTime start_time);
   void CompleteCompaction(const CompactionJob& job, const absl::Status& write_status);
 
   void ScheduleMaintenance(int remaining_check_count);
@@ -121,12 +138,18 @@ class StoreScheduler final : public StorageEngine {
   std::vector<uint64_t> checkpoint_requests_;
 
   FlushQueue flush_queue_;
+  SlowOperationLog slow_flush_log_;
+  ViewRefresher view_refresher_;
   ScanPreparer scan_preparer_;
+  DeleteVectorUpdater delete_vector_updater_;
 
   std::deque<uint64_t> compaction_queue_;
   absl::btree_set<uint64_t> queued_store_ids_;
   std::vector<RunningCompaction> running_compactions_;
   absl::btree_map<uint64_t, BlockedMerge> blocked_merges_;  // By store ID.
+  CompactionPacer compaction_pacer_;
+  double backlog_ = 0;  // The highest GetBacklog(), or at least 1 while space is low.
+  bool is_over_segment_limit_ = false;
   bool is_compaction_failing_ = false;
   bool is_compaction_paused_ = false;  // After a failed write, until the next maintenance.
 

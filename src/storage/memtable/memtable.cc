@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cstring>
 #include <new>
 
 #include "base/units.h"
@@ -115,7 +116,11 @@ void Memtable::Append(Timestamp timestamp, std::string_view key, std::string_vie
                             is_tombstone ? 1U : 0U,
                             copied_size};
   key.copy(free_begin_ + sizeof(Version), key.size());
-  value.copy(free_begin_ + record_size - copied_size, copied_size);
+  // `copied_size` is aligned. One copy of that size would compile to a slow string instruction.
+  char* const copied_cells = free_begin_ + record_size - copied_size;
+  for (size_t offset = 0; offset < copied_size; offset += sizeof(Timestamp)) {
+    std::memcpy(copied_cells + offset, value.data() + offset, sizeof(Timestamp));
+  }
   value.copy(free_end_, value_size);
   free_begin_ += record_size;
   last_chunk_->record_bytes.store(free_begin_ - reinterpret_cast<char*>(last_chunk_ + 1),

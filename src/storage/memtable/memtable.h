@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_set.h"
+#include "absl/functional/function_ref.h"
 #include "base/ids.h"
 #include "schema/schema.h"
 #include "storage/memtable/column_copies.h"
@@ -72,7 +73,7 @@ class Memtable {
   void PrefetchFields() const { PrefetchBytes(this, 2 * kCacheLineBytes); }
   void PrefetchFreeSpace() const {
     __builtin_prefetch(last_chunk_);
-    PrefetchBytes(free_begin_, kCacheLineBytes);
+    PrefetchBytes(free_begin_, 2 * kCacheLineBytes);
     PrefetchBytes(free_end_, 8 * kCacheLineBytes, -8 * static_cast<ptrdiff_t>(kCacheLineBytes));
   }
 
@@ -87,7 +88,12 @@ class Memtable {
   // newer memtables.
   LockedScanIndex LockScanIndex(uint32_t version_count) const;
 
-  // Prepares for that, with `depth` 0, 1 and then 2. Thread-safe.
+  // Calls `visit` for those of the first `version_count` versions that are later than `timestamp`,
+  // oldest first, until it returns false. Thread-safe, like GetSortedVersions().
+  void VisitVersionsAfter(uint32_t version_count, Timestamp timestamp,
+                          absl::FunctionRef<bool(const Version&)> visit) const;
+
+  // Prepares for LockScanIndex(), with `depth` 0, 1 and then 2. Thread-safe.
   void PrefetchScanIndex(int depth) const;
 
   // Adds memory_bytes() to `counter` until this memtable is destroyed. No Append() follows.
@@ -110,6 +116,11 @@ class Memtable {
     }
   };
 
+  struct TimeEntry {
+    Cursor cursor;
+    Timestamp last_timestamp = 0;  // Of the version before `cursor`.
+  };
+
   struct ScanState {
     ScanState(const schema::Schema& schema, uint32_t block_row_count)
         : columns(schema, block_row_count) {}
@@ -119,9 +130,14 @@ class Memtable {
     Cursor cursor;
     ColumnCopies columns;
     VersionIndex keys;
+
+    std::mutex time_index_mutex;
+    std::vector<TimeEntry> time_index;
   };
 
   void AddChunk(size_t version_bytes);
+  // Returns a cursor that no version after `timestamp` precedes.
+  Cursor SeekTimestamp(uint32_t version_count, Timestamp timestamp) const;
   const Version* ReadNextVersion(Cursor& cursor) const;
   ScanState& GetScanState() const;
   void ExtendScanState(uint32_t version_count) const;

@@ -1,5 +1,7 @@
 #include "storage/scan/change_scan.h"
 
+#include <algorithm>
+
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "base/check.h"
@@ -14,6 +16,33 @@ ColumnVector MakeFlags(bool is_deleted, size_t row_count) {
   ColumnVector flags(true);
   std::fill_n(flags.ExtendIntegers(row_count), row_count, is_deleted ? 1 : 0);
   return flags;
+}
+
+// Both bound the time of a page that returns the states at the start.
+constexpr uint64_t kMaxStartStateKeyBytes = 32 * kKiB;
+constexpr size_t kMaxStartStateCount = 2048;
+
+// Appends the row or the tombstone that `key` has at `timestamp`. Returns whether it has one.
+absl::StatusOr<bool> AppendState(const TabletContents& contents, Timestamp timestamp,
+                                 std::string_view key,
+                                 std::span<const schema::Column* const> projection,
+                                 bool is_tombstone, RowSink& output) {
+  VectorSink sink(projection, true);  // A scan may clear its sink.
+  ScanContext context{.timestamp = timestamp,
+                      .projection = projection,
+                      .start_key = key,
+                      .sink = sink,
+                      .change_start = is_tombstone ? Timestamp{1} : 0,
+                      .selects_only_tombstones = is_tombstone};
+  NYALA_RETURN_IF_ERROR(
+      ScanKeyRange(contents, context, std::string(key) + '\0', UINT64_MAX).status());
+  if (sink.row_count() == 0) return false;
+  const std::vector<uint32_t> rows = sink.SortRows();
+  for (size_t index = 0; index < sink.columns().size(); ++index) {
+    output.AppendCells(index, sink.columns()[index], {rows});
+  }
+  output.AddRows(rows.size());
+  return true;
 }
 
 enum class Pass : uint8_t { kVisibleRows, kChangedKeys, kTombstones };
@@ -59,6 +88,9 @@ absl::StatusOr<std::optional<std::string>> ScanChanges(const TabletContents& con
 
   // Each pass may end the page earlier.
   std::optional<std::string> resume_key;
+  const uint64_t max_pass_bytes = scan.returns_start_states
+                                      ? std::min(request.max_bytes, kMaxStartStateKeyBytes)
+                                      : request.max_bytes;
   const auto run_pass = [&](std::span<const schema::Column* const> projection, Pass pass,
                             RowSink& sink) -> absl::Status {
     ScanContext context{.timestamp = timestamp,
@@ -66,21 +98,41 @@ absl::StatusOr<std::optional<std::string>> ScanChanges(const TabletContents& con
                         .start_key = request.start_key,
                         .sink = sink,
                         .change_start = scan.change_start,
-                        .selects_every_change = pass != Pass::kVisibleRows,
+                        .selects_every_change = pass == Pass::kChangedKeys,
                         .selects_only_tombstones = pass == Pass::kTombstones};
     NYALA_ASSIGN_OR_RETURN(
         std::optional<std::string> end_key,
-        ScanKeyRange(contents, context, resume_key.value_or(""), request.max_bytes));
+        ScanKeyRange(contents, context, resume_key ? *resume_key : request.end_key,
+                     max_pass_bytes));
     if (end_key) resume_key = std::move(end_key);
     return absl::OkStatus();
   };
   VectorSink rows(scan.projection, true);
-  NYALA_RETURN_IF_ERROR(run_pass(scan.projection, Pass::kVisibleRows, rows));
+  if (!scan.returns_start_states) {
+    NYALA_RETURN_IF_ERROR(run_pass(scan.projection, Pass::kVisibleRows, rows));
+  }
   DistinctKeySink change_sink(key_projection);
   NYALA_RETURN_IF_ERROR(run_pass(key_projection, Pass::kChangedKeys, change_sink));
   const VectorSink& changes = change_sink.rows();
   DeletionSink deletion_sink(*contents.schema, version_projection);
-  if (!version_projection.empty()) {
+  if (scan.returns_start_states) {
+    const std::vector<uint32_t> order = changes.SortRows();
+    for (size_t index = 0; index < order.size(); ++index) {
+      const std::string_view key = changes.columns().back().GetEntry(order[index]);
+      if (resume_key && key >= *resume_key) break;
+      if (index == kMaxStartStateCount || (index > 0 && rows.GetByteCount() >= request.max_bytes)) {
+        resume_key = key;
+        break;
+      }
+      NYALA_ASSIGN_OR_RETURN(const bool has_row,
+                             AppendState(contents, scan.change_start, key, scan.projection,
+                                         /*is_tombstone=*/false, rows));
+      if (has_row || version_projection.empty()) continue;
+      NYALA_RETURN_IF_ERROR(AppendState(contents, scan.change_start, key, version_projection,
+                                        /*is_tombstone=*/true, deletion_sink)
+                                .status());
+    }
+  } else if (!version_projection.empty()) {
     NYALA_RETURN_IF_ERROR(run_pass(version_projection, Pass::kTombstones, deletion_sink));
   }
   const VectorSink& tombstones = deletion_sink.RemoveSupersededRows();

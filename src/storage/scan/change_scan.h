@@ -11,7 +11,8 @@
 
 namespace nyala::storage {
 
-// Like TabletView::ScanPage(), for the changes in (request.scan.change_start, `timestamp`].
+// Like TabletView::ScanPage(), for the changes in (request.scan.change_start, `timestamp`]. The
+// states at the start take one more short scan for each key.
 absl::StatusOr<std::optional<std::string>> ScanChanges(const TabletContents& contents,
                                                        Timestamp timestamp,
                                                        const ScanPageRequest& request,

@@ -9,6 +9,7 @@ CompiledScan::CompiledScan(const schema::Schema& schema, const schema::ScanSpec&
       key_range(spec.DerivePrimaryKeyRange(schema)),
       max_page_row_count(spec.max_page_row_count),
       change_start(spec.change_start),
+      returns_start_states(spec.returns_start_states),
       deletion_start(spec.deletion_start) {
   const auto get_column = [&](schema::ColumnId id) -> const schema::Column& {
     const std::optional<size_t> column_index = schema.FindColumnById(id);

@@ -19,6 +19,7 @@ struct CompiledScan {
   schema::KeyRange key_range;
   uint64_t max_page_row_count;
   Timestamp change_start;
+  bool returns_start_states;
   Timestamp deletion_start;
 };
 

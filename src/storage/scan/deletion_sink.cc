@@ -32,6 +32,10 @@ const VectorSink& DeletionSink::RemoveSupersededRows() {
       kept_rows.back() = row;
     }
   }
+  // The promotion of a standby table erases keys with tombstones that have no version.
+  if (version_index_) {
+    std::erase_if(kept_rows, [&](uint32_t row) { return columns[*version_index_].IsNull(row); });
+  }
   if (kept_rows.size() < rows_->row_count()) {
     auto distinct_rows = std::make_unique<VectorSink>(projection_, true);
     for (size_t column = 0; column < columns.size(); ++column) {

@@ -21,8 +21,8 @@ void MemtableScanSource::CollectVersions(std::span<const SortedVersion> rows) {
     next += context_.IsInChangeInterval(row.begin) & (selects_every_change | (row.end > timestamp));
   }
   versions_.Resize(next - versions_.data());
+  if (selects_every_change) return;
   const bool keeps_tombstones = context_.selects_only_tombstones;
-  if (selects_every_change && !keeps_tombstones) return;
   KeepIf(versions_,
          [&](const Version* version) { return (version->is_tombstone != 0) == keeps_tombstones; });
 }

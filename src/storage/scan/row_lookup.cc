@@ -5,120 +5,173 @@
 
 #include "base/check.h"
 #include "schema/row.h"
-#include "storage/segment/key_bounds.h"
+#include "storage/scan/row_locator.h"
 
 namespace nyala::storage {
 namespace {
 
-struct RowLocation {
-  SegmentReader::DirectoryRef directory;  // Null if the key is not in the segment.
-  uint32_t row = 0;
-  bool is_tombstone = false;
-};
+// So many keys are searched at once, and share the rounds of a ReadBatch.
+constexpr size_t kMaxSearchCount = 32;
 
-absl::StatusOr<RowLocation> FindRow(SegmentReader& reader, std::string_view key,
-                                    uint64_t key_hash) {
-  NYALA_RETURN_IF_ERROR(reader.LoadIndex());
-  const std::vector<BlockEntry>& blocks = reader.index().blocks;
-  NYALA_ASSIGN_OR_RETURN(const size_t block_index, FindBlock(reader, key));
-  if (block_index == blocks.size() || key < blocks[block_index].first_key) return RowLocation();
-  const BlockEntry& block = blocks[block_index];
-  NYALA_ASSIGN_OR_RETURN(const auto filter, reader.GetKeyFilter(block));
-  if (!filter->MayContain(key_hash)) return RowLocation();
+using Values = std::vector<std::optional<std::string>>;
 
-  RowLocation location;
-  NYALA_ASSIGN_OR_RETURN(location.directory, reader.GetDirectory(block));
-  NYALA_ASSIGN_OR_RETURN(const auto keys, reader.GetSystemPage(*location.directory, kKeyColumn));
-  location.row = keys->FindLowerBound(key);
-  if (location.row == keys->row_count || keys->GetEntry(location.row) != key) return RowLocation();
-  if (block.has_tombstones) {
-    NYALA_ASSIGN_OR_RETURN(const auto flags,
-                           reader.GetSystemPage(*location.directory, kTombstoneColumn));
-    location.is_tombstone = flags->GetInteger(location.row) != 0;
-  }
-  return location;
-}
-
-// Encodes row values from the pages of their columns. Each step is done for all columns before the
-// next, so that their cache misses overlap.
+// Encodes row values from the pages of their cells.
 class RowAssembler {
  public:
-  explicit RowAssembler(const schema::Schema& schema)
-      : schema_(schema), cells_(schema.column_count()) {
-    stored_cells_.reserve(schema.column_count());
+  RowAssembler(const schema::Schema& schema, ReadBatch& batch)
+      : schema_(schema),
+        batch_(batch),
+        cells_(schema.column_count()),
+        cell_bytes_(schema.column_count()) {}
+
+  void RequestPages(const SegmentReader& reader, const RowSearch& search) {
+    for (const StoredCell& cell : search.cells) {
+      const CellLocation& location = cell.location;
+      if (!cell.cached_page && location.copied_page.empty() &&
+          reader.NeedsDiskRead(location.page.bytes)) {
+        batch_.RequestRange(reader, location.page.bytes);
+      }
+    }
   }
 
-  absl::StatusOr<std::string> AssembleRow(SegmentReader& reader, const RowLocation& location) {
-    NYALA_RETURN_IF_ERROR(LocateCells(reader, location));
-    for (StoredCell& cell : stored_cells_) {
-      NYALA_ASSIGN_OR_RETURN(cell.vector, reader.GetPage(cell.position, *cell.page));
-      cell.vector->PrefetchRow(cell.row);
+  absl::Status AppendRow(SegmentReader& reader, RowSearch& search, std::string& value) {
+    if (search.cells.size() != schema_.value_column_indexes().size()) {
+      for (const uint32_t index : schema_.value_column_indexes()) {
+        cells_[index] = schema_.column(index).GetDefaultCell();
+      }
     }
-    for (StoredCell& cell : stored_cells_) {
+    for (StoredCell& cell : search.cells) {
+      if (!cell.cached_page) NYALA_RETURN_IF_ERROR(DecodePage(reader, search.caches_pages, cell));
       NYALA_ASSIGN_OR_RETURN(cells_[cell.column_index], ReadCell(reader, cell));
     }
-    std::string value;
     schema::AppendRowValue(schema_, cells_, value);
-    if (location.is_tombstone) schema::MarkValueDeleted(schema_, value.data());
-    return value;
-  }
-
- private:
-  struct StoredCell {
-    uint32_t column_index;
-    uint32_t position;  // In the segment's columns.
-    const PageEntry* page;
-    uint32_t row;  // In the page.
-    SegmentReader::PageRef vector;
-    std::array<char, sizeof(schema::Int128)> bytes;
-  };
-
-  absl::Status LocateCells(SegmentReader& reader, const RowLocation& location) {
-    stored_cells_.clear();
-    CacheKeys page_keys;
-    for (const uint32_t column_index : schema_.value_column_indexes()) {
-      const schema::Column& column = schema_.column(column_index);
-      NYALA_ASSIGN_OR_RETURN(const std::optional<uint32_t> position, reader.FindColumn(column));
-      if (!position) {
-        cells_[column_index] = column.GetDefaultCell();
-        continue;
-      }
-      const std::span<const PageEntry> pages = location.directory->GetPages(*position);
-      const PageEntry& page =
-          *(std::ranges::upper_bound(pages, location.row, {}, &PageEntry::first_row) - 1);
-      stored_cells_.push_back({column_index, *position, &page, location.row - page.first_row});
-      page_keys.push_back(reader.cache_keys().GetRangeKey(page.bytes));
-    }
-    reader.caches().pages.Prefetch(page_keys);
+    if (search.is_tombstone) schema::MarkValueDeleted(schema_, value.data());
+    search.cells.clear();
     return absl::OkStatus();
   }
 
-  absl::StatusOr<schema::Cell> ReadCell(const SegmentReader& reader, StoredCell& cell) const {
-    const ColumnVector& vector = *cell.vector;
-    if (vector.IsNull(cell.row)) return schema::Cell::MakeNull();
+ private:
+  // Sets `cell.cached_page`, or else `scratch_`.
+  absl::Status DecodePage(SegmentReader& reader, bool caches_page, StoredCell& cell) {
+    const CellLocation& location = cell.location;
+    if (!location.copied_page.empty()) {
+      return reader.DecodePage(cell.position, location.page, location.copied_page, scratch_);
+    }
+    batch_.PrepareRange(reader, location.page.bytes);
+    if (!caches_page) return reader.ReadPage(cell.position, location.page, scratch_);
+    NYALA_ASSIGN_OR_RETURN(cell.cached_page, reader.GetPage(cell.position, location.page));
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<schema::Cell> ReadCell(const SegmentReader& reader, const StoredCell& cell) {
+    const ColumnVector& vector = cell.cached_page ? *cell.cached_page : scratch_;
+    const uint32_t row = cell.location.row;
+    if (vector.IsNull(row)) return schema::Cell::MakeNull();
     const schema::TypeKind kind = schema_.column(cell.column_index).type.kind;
     const size_t width = schema::GetFixedWidth(kind);
+    auto& [integer_bytes, string_bytes] = cell_bytes_[cell.column_index];
     if (vector.is_integer) {
-      ConvertIntegerToCell(kind, vector.GetInteger(cell.row), cell.bytes.data());
-      return schema::Cell::FromBytes({cell.bytes.data(), width});
+      ConvertIntegerToCell(kind, vector.GetInteger(row), integer_bytes.data());
+      return schema::Cell::FromBytes({integer_bytes.data(), width});
     }
-    const std::string_view bytes = vector.GetString(cell.row);
+    const std::string_view bytes = vector.GetString(row);
     if (width != 0 && bytes.size() != width) {
-      return reader.MakeDataLossError("decimal cell of the wrong size", cell.page->bytes.offset);
+      return reader.MakeDataLossError("decimal cell of the wrong size",
+                                      cell.location.page.bytes.offset);
     }
+    if (!cell.cached_page) return schema::Cell::FromBytes(string_bytes.assign(bytes));
     PrefetchBytes(bytes.data(), bytes.size());
     return schema::Cell::FromBytes(bytes);
   }
 
+  struct CellBytes {
+    std::array<char, sizeof(schema::Int128)> integer;
+    std::string string;
+  };
+
   const schema::Schema& schema_;
+  ReadBatch& batch_;
   std::vector<schema::Cell> cells_;
-  std::vector<StoredCell> stored_cells_;
+  std::vector<CellBytes> cell_bytes_;  // Of those `cells_` that do not point into a cached page.
+  ColumnVector scratch_{true};
+};
+
+std::span<const uint32_t> ListReadColumns(const schema::Schema& schema, ValueLimits limits) {
+  const std::optional<uint32_t>& version_index = schema.version_column_index();
+  if (limits.reads_only_version && version_index) return {&*version_index, 1};
+  return schema.value_column_indexes();
+}
+
+class RowLookup {
+ public:
+  RowLookup(const schema::Schema& schema, std::span<SegmentReader> newest_first, ValueLimits limits)
+      : returns_tombstones_(schema.version_column_index().has_value()),
+        max_value_bytes_(limits.byte_count),
+        readers_(newest_first),
+        locator_(schema, ListReadColumns(schema, limits), newest_first, batch_),
+        assembler_(schema, batch_) {}
+
+  absl::Status LocateRows(std::span<RowSearch> searches) {
+    while (true) {
+      bool are_all_complete = true;
+      for (RowSearch& search : searches) {
+        NYALA_ASSIGN_OR_RETURN(const bool is_complete, locator_.AdvanceSearch(search));
+        are_all_complete &= is_complete;
+      }
+      if (are_all_complete) return absl::OkStatus();
+      NYALA_RETURN_IF_ERROR(batch_.ReadRanges());
+    }
+  }
+
+  // Appends a value for each of `searches`, which are complete.
+  absl::Status AppendValues(std::span<RowSearch> searches, Values& values) {
+    while (!searches.empty()) {
+      size_t count = 0;
+      for (; count < searches.size() && !batch_.IsRoundFull(); ++count) {
+        const RowSearch& search = searches[count];
+        if (NeedsValue(search)) assembler_.RequestPages(readers_[search.reader_index], search);
+      }
+      if (batch_.HasRequests()) NYALA_RETURN_IF_ERROR(batch_.ReadRanges());
+      for (RowSearch& search : searches.first(count)) {
+        NYALA_RETURN_IF_ERROR(ReadValue(search, values.emplace_back()));
+      }
+      searches = searches.subspan(count);
+    }
+    return absl::OkStatus();
+  }
+
+ private:
+  bool HasRow(const RowSearch& search) const {
+    return search.state == RowSearch::State::kFound &&
+           (!search.is_tombstone || returns_tombstones_);
+  }
+
+  bool NeedsValue(const RowSearch& search) const {
+    return HasRow(search) && search.needs_cells && value_bytes_ <= max_value_bytes_;
+  }
+
+  absl::Status ReadValue(RowSearch& search, std::optional<std::string>& result) {
+    if (!HasRow(search)) return absl::OkStatus();
+    std::string& value = result.emplace();
+    if (!NeedsValue(search)) return absl::OkStatus();
+    NYALA_RETURN_IF_ERROR(assembler_.AppendRow(readers_[search.reader_index], search, value));
+    if (!search.is_tombstone) value_bytes_ += value.size();
+    return absl::OkStatus();
+  }
+
+  const bool returns_tombstones_;
+  const uint64_t max_value_bytes_;
+  const std::span<SegmentReader> readers_;
+  ReadBatch batch_;
+  RowLocator locator_;
+  RowAssembler assembler_;
+  uint64_t value_bytes_ = 0;
 };
 
 }  // namespace
 
-absl::StatusOr<std::vector<std::optional<std::string>>> LookUpInSegments(
-    const TabletContents& contents, std::span<const std::string> keys, ValueLimits limits) {
+absl::StatusOr<Values> LookUpInSegments(const TabletContents& contents,
+                                        std::span<const std::string> keys, ValueLimits limits) {
   const std::vector<SegmentRef>& segments = contents.segments->live;
   std::vector<SegmentReader> newest_first;
   newest_first.reserve(segments.size());
@@ -126,22 +179,17 @@ absl::StatusOr<std::vector<std::optional<std::string>>> LookUpInSegments(
     newest_first.emplace_back(*segments[index], contents.resources->caches);
   }
   PrefetchIndexes(segments);
-  RowAssembler assembler(*contents.schema);
-  std::vector<std::optional<std::string>> values(keys.size());
-  uint64_t byte_count = 0;
-  for (size_t index = 0; index < keys.size(); ++index) {
-    const uint64_t key_hash = HashKey(keys[index]);
-    for (SegmentReader& reader : newest_first) {
-      NYALA_ASSIGN_OR_RETURN(const RowLocation location, FindRow(reader, keys[index], key_hash));
-      if (!location.directory) continue;
-      if (location.is_tombstone && !contents.schema->version_column_index()) break;
-      std::string& value = values[index].emplace();
-      if (index < limits.key_count && byte_count <= limits.byte_count) {
-        NYALA_ASSIGN_OR_RETURN(value, assembler.AssembleRow(reader, location));
-        if (!location.is_tombstone) byte_count += value.size();
-      }
-      break;
+  RowLookup lookup(*contents.schema, newest_first, limits);
+  Values values;
+  values.reserve(keys.size());
+  std::vector<RowSearch> searches;
+  searches.reserve(std::min(keys.size(), kMaxSearchCount));
+  for (size_t index = 0; index < keys.size(); searches.clear()) {
+    for (; index < keys.size() && searches.size() < kMaxSearchCount; ++index) {
+      searches.push_back({keys[index], HashKey(keys[index]), index < limits.key_count});
     }
+    NYALA_RETURN_IF_ERROR(lookup.LocateRows(searches));
+    NYALA_RETURN_IF_ERROR(lookup.AppendValues(searches, values));
   }
   return values;
 }

@@ -59,6 +59,7 @@ std::optional<std::string_view> SalvageCursor::AssembleValue() {
       cell = schema::Cell::FromBytes(page.cells.GetString(row));
     }
   }
+  if (is_tombstone && cells_[*schema_.version_column_index()].is_null()) return std::nullopt;
   value_.clear();
   schema::AppendRowValue(schema_, cells_, value_);
   if (is_tombstone) schema::MarkValueDeleted(schema_, value_.data());
@@ -80,6 +81,8 @@ absl::Status SalvageCursor::LoadNextReadableBlock() {
   const std::vector<BlockEntry>& blocks = reader_.index().blocks;
   while (!has_key() && next_block_index_ < blocks.size()) {
     const BlockEntry& block = blocks[next_block_index_++];
+    const SegmentClip* clip = reader_.segment().summary.clip.get();
+    if (clip != nullptr && !clip->OverlapsKeys(block.first_key, block.last_key)) continue;
     if (const absl::Status status = LoadBlock(block); !absl::IsDataLoss(status)) {
       NYALA_RETURN_IF_ERROR(status);
       continue;

@@ -63,6 +63,7 @@ absl::StatusOr<SalvageScanResult> SalvageRows(const schema::Schema& schema,
   for (const SegmentRef& segment : state.segments.live) {
     NYALA_RETURN_IF_ERROR(cursors.emplace_back(schema, *segment, caches, result).SeekToFirstKey());
   }
+  const schema::KeyRange& bounds = state.segments.GetClipRange();
   auto logged_row = logged_rows.begin();
   for (std::string key;; key.clear()) {  // No encoded key is empty.
     if (logged_row != logged_rows.end()) key = logged_row->first;
@@ -71,8 +72,13 @@ absl::StatusOr<SalvageScanResult> SalvageRows(const schema::Schema& schema,
     }
     if (key.empty()) break;
     const bool is_logged = logged_row != logged_rows.end() && logged_row->first == key;
-    const auto [value, is_stale] = is_logged ? ReadableVersion{(logged_row++)->second}
-                                             : FindLatestReadableVersion(cursors, key);
+    ReadableVersion version;
+    if (is_logged) {
+      version.value = (logged_row++)->second;
+    } else if (bounds.Contains(key)) {
+      version = FindLatestReadableVersion(cursors, key);
+    }
+    const auto [value, is_stale] = version;
     if (value && is_stale && !schema::IsDeletedValue(schema, *value)) ++result.stale_row_count;
     if (value && (!is_stale || stale_rows == StaleRows::kInclude)) {
       NYALA_RETURN_IF_ERROR(visit_row(key, *value));

@@ -62,7 +62,8 @@ struct ScanContext {
   Timestamp change_start = 0;
   // Selects instead at least one row or tombstone, visible or not, of each key that changed.
   bool selects_every_change = false;
-  bool selects_only_tombstones = false;  // Of those, and only up to `timestamp`.
+  // Selects instead the tombstones that are the last version of their key at `timestamp`.
+  bool selects_only_tombstones = false;
   uint64_t examined_row_count = 0;
   uint64_t max_sink_bytes = std::numeric_limits<uint64_t>::max();
   bool has_overflowed = false;   // The sink's contents are then incomplete.

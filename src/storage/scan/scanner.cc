@@ -111,24 +111,24 @@ absl::StatusOr<std::optional<std::string>> TryScanKeyRange(const TabletContents&
                                                            ScanContext& context,
                                                            std::string_view end_key,
                                                            uint64_t max_bytes) {
-  if (!end_key.empty() && context.start_key >= end_key) return std::nullopt;
   SharedResources& resources = *contents.resources;
   for (const SegmentRef& segment : contents.segments->history) {
     PrefetchBytes(segment.get(), sizeof(Segment));
   }
   PrefetchIndexes(contents.segments->live);
-  std::vector<SegmentReader> readers;
-  readers.reserve(contents.segments->live.size());
-  for (const SegmentRef& segment : contents.segments->live) {
-    readers.emplace_back(*segment, resources.caches);
-  }
+  const schema::KeyRange& bounds = contents.segments->GetClipRange();
+  context.start_key = std::max<std::string_view>(context.start_key, bounds.lower);
+  end_key = GetLowerEndKey(end_key, bounds.upper);
+  if (!end_key.empty() && context.start_key >= end_key) return std::nullopt;
+  std::vector<SegmentReader> readers = CreateLiveReaders(contents);
   for (const SegmentRef& segment : contents.segments->history) {
     if (segment->summary.max_timestamp >
         (context.selects_every_change ? context.change_start : context.timestamp)) {
       readers.emplace_back(*segment, resources.caches);
     }
   }
-  MarkFinder mark_finder(contents, std::span(readers).first(contents.segments->live.size()));
+  DeleteVectorFinder vector_finder(contents,
+                                   std::span(readers).first(contents.segments->live.size()));
 
   const Duration max_duration = resources.options.max_scan_page_duration;
   PageLimits limits{end_key, max_bytes, resources.options.max_scan_page_row_count, 0,
@@ -139,14 +139,16 @@ absl::StatusOr<std::optional<std::string>> TryScanKeyRange(const TabletContents&
     const SegmentSummary& summary = readers[index].segment().summary;
     if (!context.MaySelectRows(summary.min_timestamp, summary.max_timestamp)) continue;
     limits.stored_row_count += summary.row_count;
-    auto source = std::make_unique<SegmentScanSource>(context, readers[index], mark_finder, index);
+    auto source =
+        std::make_unique<SegmentScanSource>(context, readers[index], vector_finder, index);
     NYALA_RETURN_IF_ERROR(source->Open(end_key));
     sources.push_back(std::move(source));
   }
   // A sorted memtable is better for a range that may be short, or for a later page of all rows.
-  const bool has_key_range = !context.start_key.empty() || !end_key.empty();
+  const bool has_key_range = context.start_key != bounds.lower || end_key != bounds.upper;
   const bool needs_key_order = context.needs_key_order || context.selects_only_tombstones ||
-                               !end_key.empty() || (has_key_range && context.filters.empty()) ||
+                               end_key != bounds.upper ||
+                               (has_key_range && context.filters.empty()) ||
                                (context.sink.NeedsKeys() && context.change_start == 0);
   const uint64_t max_unsorted_bytes =
       context.sink.RetainsCells() || has_key_range ? max_bytes : UINT64_MAX;

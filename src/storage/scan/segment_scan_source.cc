@@ -9,7 +9,6 @@
 namespace nyala::storage {
 namespace {
 
-constexpr size_t kMinBulkPageCount = 8;
 // A scan of fewer blocks of a larger segment reads single pages instead of chunks.
 constexpr size_t kMinChunkedBlockCount = 4;
 
@@ -56,6 +55,11 @@ bool IsDecodedPageWorthCaching(const BlockDirectory::Column& column, const PageE
   return GetScanCount(column) >
          kMinScansBeforeCaching +
              page.bytes.checksum % (kMaxScansBeforeCaching - kMinScansBeforeCaching + 1);
+}
+
+// True for strings that are compressed well or cut from the keys. The next scan caches those.
+bool IsCostlyToDecode(const PageEntry& page, const ColumnVector& decoded) {
+  return !decoded.has_dictionary && decoded.bytes.size() > size_t{2} * page.bytes.size;
 }
 
 // A block may store a long default once, as the first entry of a dictionary. The block's size then
@@ -165,9 +169,10 @@ absl::StatusOr<bool> SegmentScanSource::TryCountRows(const BlockEntry& block,
       bounds_.first_key < context_.start_key || (!end_key.empty() && bounds_.last_key >= end_key)) {
     return false;
   }
-  NYALA_ASSIGN_OR_RETURN(const auto marks,
-                         mark_finder_.GetMarks(segment_index_, block, context_.timestamp));
-  const size_t row_count = block.row_count - (marks ? marks->CountRows(context_.timestamp) : 0);
+  NYALA_ASSIGN_OR_RETURN(const auto superseded,
+                         vector_finder_.GetVector(segment_index_, block, context_.timestamp));
+  const size_t row_count =
+      block.row_count - (superseded ? superseded->CountRows(context_.timestamp) : 0);
   context_.examined_row_count += block.row_count;
   if (row_count != 0) context_.sink.AddRows(row_count);
   return true;
@@ -261,6 +266,9 @@ absl::StatusOr<SegmentReader::PageRef> SegmentScanSource::GetPage(const BlockDir
     if (SegmentReader::PageRef cached = reader_.FindCachedPage(page, hint)) return cached;
   }
   NYALA_RETURN_IF_ERROR(reader_.ReadPage(column, page, context_.vector));
+  if (IsCostlyToDecode(page, context_.vector)) {
+    std::atomic_ref(entry.scan_count).store(kMaxScansBeforeCaching, std::memory_order_relaxed);
+  }
   scratch_page_ = &page;
   return scratch;
 }
@@ -282,7 +290,6 @@ absl::Status SegmentScanSource::MaskUnchangedRows(const BlockDirectory& director
     NYALA_ASSIGN_OR_RETURN(const auto flags, reader_.GetSystemPage(directory, kTombstoneColumn));
     for (size_t row = 0; row < flags->row_count; ++row)
       context_.mask[row] &= flags->GetInteger(row);
-    KeepRowsAtMost(*begins, context_.timestamp, context_.mask.data());
   }
   NYALA_ASSIGN_OR_RETURN(const auto spans, reader_.GetSystemPage(directory, kSpanColumn));
   for (size_t row = 0; row < begins->row_count; ++row) {
@@ -302,7 +309,7 @@ absl::Status SegmentScanSource::MaskInvisibleRows(const BlockEntry& block,
                                                   const BlockDirectory& directory) {
   const Timestamp timestamp = context_.timestamp;
   uint8_t* mask = context_.mask.data();
-  if (block.has_tombstones) {
+  if (block.has_tombstones && !context_.selects_only_tombstones) {
     NYALA_ASSIGN_OR_RETURN(const auto flags, reader_.GetSystemPage(directory, kTombstoneColumn));
     KeepRowsAtMost(*flags, 0, mask);
   }
@@ -319,8 +326,9 @@ absl::Status SegmentScanSource::MaskInvisibleRows(const BlockEntry& block,
       return absl::OkStatus();
     }
   }
-  NYALA_ASSIGN_OR_RETURN(const auto marks, mark_finder_.GetMarks(segment_index_, block, timestamp));
-  if (marks) marks->MaskRows(timestamp, mask);
+  NYALA_ASSIGN_OR_RETURN(const auto superseded,
+                         vector_finder_.GetVector(segment_index_, block, timestamp));
+  if (superseded) superseded->MaskRows(timestamp, mask);
   return absl::OkStatus();
 }
 

@@ -8,20 +8,20 @@
 
 #include "absl/container/inlined_vector.h"
 #include "storage/scan/scan_source.h"
+#include "storage/segment/delete_vector_finder.h"
 #include "storage/segment/key_bounds.h"
-#include "storage/segment/segment_marks.h"
 #include "storage/segment/segment_reader.h"
 
 namespace nyala::storage {
 
 class SegmentScanSource final : public ScanSource {
  public:
-  // `mark_finder` and `segment_index` are used for a live segment only.
-  SegmentScanSource(ScanContext& context, SegmentReader& reader, MarkFinder& mark_finder,
+  // `vector_finder` and `segment_index` are used for a live segment only.
+  SegmentScanSource(ScanContext& context, SegmentReader& reader, DeleteVectorFinder& vector_finder,
                     size_t segment_index)
       : context_(context),
         reader_(reader),
-        mark_finder_(mark_finder),
+        vector_finder_(vector_finder),
         segment_index_(segment_index) {}
 
   absl::Status Open(std::string_view end_key);
@@ -53,7 +53,7 @@ class SegmentScanSource final : public ScanSource {
   // Also starts to load the pages that the block's scan will read.
   BlockPlan PlanBlock(SegmentReader::DirectoryRef directory) const;
   void PrefetchNextBlocks();
-  // Returns false if that needs more than the block's entry and marks.
+  // Returns false if that needs more than the block's entry and delete vector.
   absl::StatusOr<bool> TryCountRows(const BlockEntry& block, std::string_view end_key);
   absl::Status ProjectSelectedRows(const BlockDirectory& directory);
   // The result is valid until the next call.
@@ -69,7 +69,7 @@ class SegmentScanSource final : public ScanSource {
 
   ScanContext& context_;
   SegmentReader& reader_;
-  MarkFinder& mark_finder_;
+  DeleteVectorFinder& vector_finder_;
   const size_t segment_index_;
   std::span<const BlockEntry> blocks_;       // Those that remain.
   KeyBounds next_bounds_;                    // Of blocks_.front().

@@ -1,5 +1,9 @@
 #include "storage/segment/cache.h"
 
+#include <algorithm>
+#include <bit>
+
+#include "base/units.h"
 #include "storage/encoding/dictionary_builder.h"
 
 namespace nyala::storage {
@@ -7,6 +11,8 @@ namespace {
 
 // The map slot, the entry, the control block and the allocator's headers.
 constexpr uint64_t kEntryOverheadBytes = 176;
+// An object must fit in its shard, and the index of a large segment takes megabytes.
+constexpr uint64_t kMinShardBytes = 8 * kMiB;
 
 template <typename T>
 void MoveFrontToBack(std::list<T>& source, std::list<T>& target) {
@@ -15,9 +21,15 @@ void MoveFrontToBack(std::list<T>& source, std::list<T>& target) {
 
 }  // namespace
 
+Cache::Cache(uint64_t capacity_bytes)
+    : capacity_bytes_(capacity_bytes),
+      shard_count_(
+          std::bit_floor(std::clamp<uint64_t>(capacity_bytes / kMinShardBytes, 1, kMaxShardCount))),
+      shard_capacity_bytes_(capacity_bytes / shard_count_) {}
+
 // The hash is the same in every process, so that evictions are deterministic.
 Cache::Shard& Cache::GetShard(CacheKey key) {
-  return shards_[(MixHashBits(MixHashBits(key.first) + key.second) >> 32) % kShardCount];
+  return shards_[(MixHashBits(MixHashBits(key.first) + key.second) >> 32) & (shard_count_ - 1)];
 }
 
 std::shared_ptr<const void> Cache::FindObject(CacheKey key, const CacheHint* hint) {
@@ -53,6 +65,16 @@ void Cache::Prefetch(std::span<const CacheKey> keys) {
   }
 }
 
+bool Cache::SampleAdmission(CacheKey key, uint64_t object_bytes) {
+  constexpr uint64_t kAdmissionPeriod = 8;
+  Shard& shard = GetShard(key);
+  const std::lock_guard lock(shard.mutex);
+  if (shard.GetUsedBytes() + object_bytes + kEntryOverheadBytes <= shard_capacity_bytes_)
+    return true;
+  // Without the hash, each repetition of a scan could admit the same objects.
+  return (MixHashBits(++shard.admission_count) >> 32) % kAdmissionPeriod == 0;
+}
+
 void Cache::InsertObject(CacheKey key, std::shared_ptr<const void> object, uint64_t object_bytes,
                          CachePriority priority, const CacheHint* hint) {
   const uint64_t bytes = object_bytes + kEntryOverheadBytes;
@@ -75,7 +97,7 @@ void Cache::InsertObject(CacheKey key, std::shared_ptr<const void> object, uint6
 }
 
 void Cache::SetCapacityPercent(uint32_t percent) {
-  shard_capacity_bytes_ = capacity_bytes_ * percent / 100 / kShardCount;
+  shard_capacity_bytes_ = capacity_bytes_ * percent / 100 / shard_count_;
   for (Shard& shard : shards_) {
     const std::lock_guard lock(shard.mutex);
     EvictExcess(shard);

@@ -31,8 +31,7 @@ inline constexpr CachePriority kCachePriority = CachePriority::kNormal;
 // exists are evicted like any others.
 class Cache {
  public:
-  explicit Cache(uint64_t capacity_bytes)
-      : capacity_bytes_(capacity_bytes), shard_capacity_bytes_(capacity_bytes / kShardCount) {}
+  explicit Cache(uint64_t capacity_bytes);
 
   // Evicts down to a share of the constructor's capacity, and stays there.
   void SetCapacityPercent(uint32_t percent);
@@ -51,6 +50,10 @@ class Cache {
     return shared;
   }
 
+  // Whether to insert an object that may never be used again. A full cache admits one in eight, so
+  // a large scan or batch of lookups displaces little, and a repeated one is cached all the same.
+  bool SampleAdmission(CacheKey key, uint64_t object_bytes);
+
   // Prepares for a Find() of each of `keys`, which have no hints. Each Find() alone waits for four
   // dependent loads from memory; this makes the loads of all keys overlap.
   void Prefetch(std::span<const CacheKey> keys);
@@ -58,7 +61,7 @@ class Cache {
   uint64_t GetUsedBytes();
 
  private:
-  static constexpr size_t kShardCount = 8;
+  static constexpr size_t kMaxShardCount = 8;
 
   // It never moves and is never freed, so a hint may point to it. A free one has no object.
   struct Entry {
@@ -81,6 +84,7 @@ class Cache {
     Queue normal_queue;
     Queue low_queue;
     std::list<Entry> free_entries;
+    uint64_t admission_count = 0;
   };
 
   Shard& GetShard(CacheKey key);
@@ -90,8 +94,9 @@ class Cache {
   void EvictExcess(Shard& shard);  // Requires the shard's lock.
 
   const uint64_t capacity_bytes_;
+  const size_t shard_count_;  // A power of two. The other shards stay empty.
   std::atomic<uint64_t> shard_capacity_bytes_;
-  std::array<Shard, kShardCount> shards_;
+  std::array<Shard, kMaxShardCount> shards_;
 };
 
 }  // namespace nyala::storage

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/coding.h"
 #include "base/cpu_dispatch.h"
 
 namespace nyala::storage {
@@ -21,6 +22,13 @@ NYALA_VECTORIZED size_t WriteAcceptedIndexes(std::span<const Fingerprint> probes
 }
 
 }  // namespace
+
+void EncodeFingerprints(std::span<const uint64_t> key_hashes, PodBuffer<char>& bytes) {
+  bytes.Resize(key_hashes.size() * sizeof(Fingerprint));
+  for (size_t row = 0; row < key_hashes.size(); ++row) {
+    StoreFixed(bytes.data() + row * sizeof(Fingerprint), GetFingerprint(key_hashes[row]));
+  }
+}
 
 void FingerprintIndex::Reserve(size_t row_count) {
   constexpr size_t kMaxRowsPerBucket = 2;

@@ -16,6 +16,9 @@ using Fingerprint = uint32_t;
 // `key_hash` is from HashKey().
 inline Fingerprint GetFingerprint(uint64_t key_hash) { return static_cast<Fingerprint>(key_hash); }
 
+// Replaces `bytes` with the stored form of the fingerprints.
+void EncodeFingerprints(std::span<const uint64_t> key_hashes, PodBuffer<char>& bytes);
+
 // Two rows with one fingerprint.
 struct FingerprintMatch {
   uint32_t probe_row;

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "absl/status/status.h"
@@ -23,6 +24,7 @@ class SegmentFile {
   };
 
   explicit SegmentFile(ExtentStore& store) : writer_(store.CreateFileWriter()) {}
+  explicit SegmentFile(std::unique_ptr<ExtentFileWriter> writer) : writer_(std::move(writer)) {}
 
   void Append(std::string_view bytes);
   PendingSegment EndSegment(const SegmentSummary& summary, uint64_t cache_id);

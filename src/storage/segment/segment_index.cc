@@ -22,16 +22,6 @@ ByteRange ReadByteRange(ByteReader& reader, uint64_t& offset) {
   return range;
 }
 
-void AppendPositionedRange(const ByteRange& range, std::string& output) {
-  AppendVarint(output, range.offset);
-  AppendByteRange(range, output);
-}
-
-ByteRange ReadPositionedRange(ByteReader& reader) {
-  uint64_t offset = reader.ReadVarint();
-  return ReadByteRange(reader, offset);
-}
-
 // In format version 1 the block starts at `offset`.
 BlockEntry ReadBlockEntry(ByteReader& reader, uint64_t format_version, uint64_t offset) {
   BlockEntry block;
@@ -51,10 +41,18 @@ BlockEntry ReadBlockEntry(ByteReader& reader, uint64_t format_version, uint64_t 
     block.filter = ReadPositionedRange(reader);
     block.directory = ReadPositionedRange(reader);
   }
+  if (format_version >= SegmentIndex::kRowGroupsFormatVersion) {
+    block.row_group_table_size = reader.ReadVarint();
+    if (block.row_group_table_size != 0) {
+      block.row_group_bytes = reader.ReadVarint();
+      if (block.row_group_table_size >= block.filter.size) reader.MarkFailed();
+    }
+  }
   if ((block.fingerprints.size != 0 &&
        block.fingerprints.size != block.row_count * sizeof(Fingerprint)) ||
       block.row_count == 0 || block.row_count > kMaxSequenceLength || block.first_key.empty() ||
-      block.first_key > block.last_key || block.filter.size % sizeof(uint64_t) != 0 ||
+      block.first_key > block.last_key ||
+      (block.filter.size - block.row_group_table_size) % sizeof(uint64_t) != 0 ||
       block.directory.size == 0) {
     reader.MarkFailed();
   }
@@ -63,14 +61,28 @@ BlockEntry ReadBlockEntry(ByteReader& reader, uint64_t format_version, uint64_t 
 
 }  // namespace
 
+void AppendPositionedRange(const ByteRange& range, std::string& output) {
+  AppendVarint(output, range.offset);
+  AppendByteRange(range, output);
+}
+
+ByteRange ReadPositionedRange(ByteReader& reader) {
+  uint64_t offset = reader.ReadVarint();
+  return ReadByteRange(reader, offset);
+}
+
 SegmentIndex::SegmentIndex() : columns(kSystemColumnCount, {.is_integer = true}) {
   columns[kKeyColumn].is_integer = false;
 }
 
 std::string SegmentIndex::Encode() const {
   std::string output;
-  AppendVarint(output, truncated_key_size == 0 ? kFormatVersion : kTruncatedKeysFormatVersion);
-  if (truncated_key_size != 0) AppendVarint(output, truncated_key_size);
+  uint64_t version = truncated_key_size == 0 ? kFormatVersion : kTruncatedKeysFormatVersion;
+  if (std::ranges::any_of(blocks, &BlockEntry::row_group_table_size)) {
+    version = kRowGroupsFormatVersion;
+  }
+  AppendVarint(output, version);
+  if (version >= kTruncatedKeysFormatVersion) AppendVarint(output, truncated_key_size);
   AppendVarint(output, columns.size() - kSystemColumnCount);
   for (const StoredColumn& column : std::span(columns).subspan(kSystemColumnCount)) {
     AppendVarint(output, column.id, column.is_integer);
@@ -85,6 +97,8 @@ std::string SegmentIndex::Encode() const {
     AppendPositionedRange(block.fingerprints, output);
     AppendPositionedRange(block.filter, output);
     AppendPositionedRange(block.directory, output);
+    if (version >= kRowGroupsFormatVersion) AppendVarint(output, block.row_group_table_size);
+    if (block.row_group_table_size != 0) AppendVarint(output, block.row_group_bytes);
   }
   AppendVarint(output, chunks.size());
   for (const ChunkEntry& chunk : chunks) {
@@ -98,10 +112,10 @@ std::optional<SegmentIndex> SegmentIndex::Decode(std::string_view bytes, uint64_
   ByteReader reader(bytes);
   SegmentIndex index;
   index.format_version = reader.ReadVarint();
-  if (index.format_version == 0 || index.format_version > kTruncatedKeysFormatVersion) {
+  if (index.format_version == 0 || index.format_version > kRowGroupsFormatVersion) {
     return std::nullopt;
   }
-  if (index.format_version == kTruncatedKeysFormatVersion) {
+  if (index.format_version >= kTruncatedKeysFormatVersion) {
     index.truncated_key_size = reader.ReadVarint();
   }
   const size_t column_count = kSystemColumnCount + reader.ReadCount();

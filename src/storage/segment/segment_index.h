@@ -8,10 +8,12 @@
 #include <string_view>
 #include <vector>
 
+#include "base/coding.h"
 #include "base/ids.h"
 #include "schema/schema.h"
 #include "storage/encoding/value_range.h"
 #include "storage/segment/cache_hint.h"
+#include "storage/segment/hit_predictor.h"
 
 namespace nyala::storage {
 
@@ -35,6 +37,9 @@ struct ByteRange {
   bool EndsAtOrBefore(uint64_t end) const { return offset <= end && size <= end - offset; }
 };
 
+void AppendPositionedRange(const ByteRange& range, std::string& output);
+ByteRange ReadPositionedRange(ByteReader& reader);
+
 // Small parts of the blocks of one stripe, which are read and cached together.
 struct ChunkEntry {
   ByteRange bytes;
@@ -51,9 +56,13 @@ struct BlockEntry {
   Timestamp min_timestamp = 0;  // As in SegmentSummary.
   Timestamp max_timestamp = 0;
   uint64_t version_1_offset = 0;  // Of its first page.
-  ByteRange fingerprints;         // Empty in history, and in format version 1.
-  ByteRange filter;               // Empty in history.
+  // Both are empty in history. A live block's empty ones are computed from its keys.
+  ByteRange fingerprints;
+  ByteRange filter;
   ByteRange directory;
+  uint32_t row_group_table_size = 0;    // The table ends `filter`. Zero without row groups.
+  uint32_t row_group_bytes = 0;         // Of all groups.
+  mutable uint32_t lookup_history = 0;  // For LookupAdmission.
   CacheHint directory_hint;
   CacheHint marks_hint;
 };
@@ -92,12 +101,14 @@ struct SegmentIndex {
 
   static constexpr uint64_t kFormatVersion = 2;
   static constexpr uint64_t kTruncatedKeysFormatVersion = 3;
+  static constexpr uint64_t kRowGroupsFormatVersion = 4;
 
   uint64_t format_version = kFormatVersion;
   uint64_t truncated_key_size = 0;    // Zero if no key is truncated.
   std::vector<StoredColumn> columns;  // IDs ascend.
   std::vector<BlockEntry> blocks;
   std::vector<ChunkEntry> chunks;  // Offsets ascend.
+  HitPredictor hit_predictor;
 };
 
 struct PageEntry {

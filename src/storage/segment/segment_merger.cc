@@ -17,10 +17,11 @@ std::string_view FindSharedDefault(const schema::Schema& schema, uint32_t positi
   return bytes.size() >= kMinSharedDefaultBytes ? bytes : std::string_view();
 }
 
-// Returns the rows of a block that `filter` keeps.
+// Returns the rows of a block that `filter` keeps and that are within `clip`. Either may be null.
 absl::StatusOr<std::vector<uint32_t>> SelectRows(SegmentReader& reader,
                                                  const BlockDirectory& directory,
-                                                 const VersionFilter& filter) {
+                                                 const VersionFilter* filter,
+                                                 const SegmentClip* clip) {
   ColumnVector keys(false);
   ColumnVector begins(true);
   ColumnVector spans(true);
@@ -31,7 +32,9 @@ absl::StatusOr<std::vector<uint32_t>> SelectRows(SegmentReader& reader,
   std::vector<uint32_t> rows;
   for (uint32_t row = 0; row < keys.row_count; ++row) {
     const Timestamp timestamp = begins.GetInteger(row) + (is_live ? 0 : spans.GetInteger(row));
-    if (filter.MayKeepRows(keys.GetEntry(row), keys.GetEntry(row), timestamp)) rows.push_back(row);
+    const std::string_view key = keys.GetEntry(row);
+    if (clip != nullptr && !clip->keys->Contains(key)) continue;
+    if (filter == nullptr || filter->MayKeepRows(key, key, timestamp)) rows.push_back(row);
   }
   return rows;
 }
@@ -190,6 +193,14 @@ SegmentMerger::SegmentMerger(std::span<const SegmentRef> inputs, const Settings&
 SegmentMerger::~SegmentMerger() = default;
 
 absl::Status SegmentMerger::Start() {
+  // The newest inputs are the smallest. A filtered merge must not read the damaged ranges.
+  uint64_t preloaded_bytes = 0;
+  for (size_t index = cursors_.size(); index-- > 0 && settings_.filters.empty();) {
+    SegmentReader& reader = cursors_[index].reader;
+    preloaded_bytes += reader.segment().GetSize();
+    if (preloaded_bytes > settings_.max_preloaded_bytes) break;
+    NYALA_RETURN_IF_ERROR(reader.PreloadSegment());
+  }
   for (Cursor& cursor : cursors_) {
     NYALA_RETURN_IF_ERROR(cursor.reader.LoadIndex());
     if (cursor.reader.index().blocks.empty()) continue;
@@ -217,6 +228,9 @@ absl::StatusOr<bool> SegmentMerger::LoadNextBlock(Cursor& cursor) {
 
 absl::StatusOr<bool> SegmentMerger::LoadBlock(Cursor& cursor, const BlockEntry& block) {
   SegmentReader& reader = cursor.reader;
+  const SegmentClip* clip = reader.segment().summary.clip.get();
+  if (clip != nullptr && !clip->OverlapsKeys(block.first_key, block.last_key)) return false;
+  if (clip != nullptr && clip->ContainsKeys(block.first_key, block.last_key)) clip = nullptr;
   if (cursor.filter != nullptr &&
       !cursor.filter->MayKeepRows(block.first_key, block.last_key, block.max_timestamp)) {
     return false;
@@ -224,21 +238,21 @@ absl::StatusOr<bool> SegmentMerger::LoadBlock(Cursor& cursor, const BlockEntry& 
   NYALA_ASSIGN_OR_RETURN(const BlockDirectory directory, reader.ReadDirectory(block));
   cursor.row_count = block.row_count;
   std::vector<uint32_t> selected_rows;
-  if (cursor.filter != nullptr) {
-    NYALA_ASSIGN_OR_RETURN(selected_rows, SelectRows(reader, directory, *cursor.filter));
+  if (cursor.filter != nullptr || clip != nullptr) {
+    NYALA_ASSIGN_OR_RETURN(selected_rows, SelectRows(reader, directory, cursor.filter, clip));
     if (selected_rows.empty()) return false;
     cursor.row_count = selected_rows.size();
   }
   const bool keeps_all_rows = cursor.row_count == block.row_count;
   // The pages outside the chunks are adjacent.
-  const auto is_unchunked = [&](const PageEntry& page) {
-    return reader.index().FindChunk(page.bytes) == nullptr;
-  };
-  if (const auto first = std::ranges::find_if(directory.pages, is_unchunked);
-      first != directory.pages.end() && keeps_all_rows) {
-    const auto last = std::find_if(directory.pages.rbegin(), directory.pages.rend(), is_unchunked);
-    reader.SetReadAhead(first->bytes.offset, last->bytes.GetEnd());
+  uint64_t begin = UINT64_MAX;
+  uint64_t end = 0;
+  for (const PageEntry& page : directory.pages) {
+    if (reader.index().FindChunk(page.bytes) != nullptr) continue;
+    begin = std::min(begin, page.bytes.offset);
+    end = std::max(end, page.bytes.GetEnd());
   }
+  if (keeps_all_rows) reader.SetReadAhead(begin, end);
   cursor.row_bytes.Resize(cursor.row_count);
   std::ranges::fill(cursor.row_bytes, settings_.schema.fixed_bytes());
 
@@ -333,7 +347,9 @@ absl::Status SegmentMerger::MergeLiveKey() {
       }
     }
     if (newer == nullptr) {
-      if (settings_.keeps_tombstones || !top.IsTombstone()) {
+      if (!top.IsTombstone() ||
+          (settings_.keeps_tombstones &&
+           top.GetUnsigned(kBeginColumn) > settings_.dropped_tombstone_timestamp)) {
         live_->AppendRow(top, top.GetUnsigned(kBeginColumn) - first_timestamp);
       }
       return AdvanceTop();

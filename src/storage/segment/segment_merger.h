@@ -26,6 +26,10 @@ class SegmentMerger {
     bool shares_defaults = false;
     // None, or one for each input. Pages of which it keeps no row may be damaged.
     std::span<const VersionFilter* const> filters;
+    // The newest inputs, up to this total size, are each read with one request.
+    uint64_t max_preloaded_bytes = 0;
+    // Overrides `keeps_tombstones` for the tombstones up to it.
+    Timestamp dropped_tombstone_timestamp = 0;
   };
 
   // `inputs` are of one kind, oldest first. The arguments must outlive the merger. The caller

@@ -1,5 +1,8 @@
 #include "storage/segment/segment_reader.h"
 
+#include <algorithm>
+#include <cstdlib>
+
 #include "absl/strings/str_format.h"
 #include "base/check.h"
 #include "base/checksum.h"
@@ -9,8 +12,6 @@
 namespace nyala::storage {
 namespace {
 
-// Reading this much costs about as much as a second system call, so such a segment is read whole.
-constexpr uint64_t kSmallSegmentBytes = 16 * kKiB;
 // A device request costs about as much CPU time as reading and verifying this much more.
 constexpr uint64_t kRequestCostBytes = 64 * kKiB;
 // A smaller chunk may have several columns, of which a reader caches only those that it uses.
@@ -41,12 +42,25 @@ SegmentReader SegmentReader::CreateForSinglePass(const Segment& segment, Segment
   return reader;
 }
 
+absl::Status SegmentReader::PreloadSegment() {
+  auto bytes = std::make_shared<PodBuffer<char>>(segment_->GetSize());
+  NYALA_RETURN_IF_ERROR(ReadExtent(0, *bytes, cache_mode_));
+  preloaded_bytes_ = std::move(bytes);
+  return absl::OkStatus();
+}
+
 absl::Status SegmentReader::ReadExtent(uint64_t offset, std::span<char> target, CacheMode mode) {
+  if (preloaded_bytes_ && offset <= preloaded_bytes_->size() &&
+      target.size() <= preloaded_bytes_->size() - offset) {
+    std::copy_n(preloaded_bytes_->data() + offset, target.size(), target.data());
+    return absl::OkStatus();
+  }
   if (read_budget_bytes_ != nullptr) {
     const uint64_t cost_bytes = target.size() + kRequestCostBytes;
     if (cost_bytes > *read_budget_bytes_) return absl::ResourceExhaustedError("read budget spent");
     *read_budget_bytes_ -= cost_bytes;
   }
+  ++disk_read_count_;
   return segment_->extent->Read(offset, target, mode);
 }
 
@@ -56,14 +70,18 @@ absl::Status SegmentReader::VerifyBytes(const ByteRange& range, std::string_view
 }
 
 absl::Status SegmentReader::HoldChunk(const ChunkEntry& entry, bool is_result_cached) {
-  if (!held_chunks_.empty() && held_chunks_[0].entry->stripe_index != entry.stripe_index) {
-    held_chunks_.clear();
-  }
   for (const HeldChunk& held : held_chunks_) {
     if (held.entry != &entry) continue;
     last_chunk_ = held.chunk;
     return absl::OkStatus();
   }
+  // A join returns to the previous stripe, and a single pass does not.
+  const auto is_released = [&](const HeldChunk& held) {
+    const int64_t distance = int64_t{held.entry->stripe_index} - entry.stripe_index;
+    return std::abs(distance) > (uses_caches_ ? 1 : 0);
+  };
+  held_chunks_.erase(std::remove_if(held_chunks_.begin(), held_chunks_.end(), is_released),
+                     held_chunks_.end());
   const CacheKey key = cache_keys().GetChunkKey(entry);
   last_chunk_ = uses_caches_ ? caches_->pages.Find<Chunk>(key, &entry.hint) : nullptr;
   if (!last_chunk_) {
@@ -78,7 +96,7 @@ absl::Status SegmentReader::HoldChunk(const ChunkEntry& entry, bool is_result_ca
     }
     NYALA_RETURN_IF_ERROR(status);
     last_chunk_ = uses_caches_ && has_one_column && !is_result_cached
-                      ? caches_->pages.Insert(key, std::move(chunk), &entry.hint)
+                      ? CacheObject(caches_->pages, key, std::move(chunk), &entry.hint)
                       : std::make_shared<const Chunk>(std::move(chunk));
   }
   held_chunks_.push_back({&entry, last_chunk_});
@@ -114,6 +132,7 @@ absl::StatusOr<std::string_view> SegmentReader::ReadVerified(const ByteRange& ra
       end = segment_->GetSize();
     } else if (range.offset >= read_ahead_begin_ && end <= read_ahead_end_) {
       end = read_ahead_end_;
+      if (!uses_caches_) begin = read_ahead_begin_;  // A single pass may start with the last page.
       if (is_read_ahead_sequential_ && end + kMinSequentialBytes <= segment_->GetSize()) {
         // Linux reads ahead only for a read that continues the previous one.
         cache_mode = CacheMode::kSequential;
@@ -187,8 +206,8 @@ SegmentReader::DirectoryRef SegmentReader::FindCachedDirectory(const BlockEntry&
 absl::StatusOr<SegmentReader::DirectoryRef> SegmentReader::GetDirectory(const BlockEntry& block) {
   if (DirectoryRef cached = FindCachedDirectory(block)) return cached;
   NYALA_ASSIGN_OR_RETURN(BlockDirectory directory, ReadDirectory(block));
-  return caches_->metadata.Insert(cache_keys().GetRangeKey(block.directory), std::move(directory),
-                                  &block.directory_hint);
+  return CacheObject(caches_->metadata, cache_keys().GetRangeKey(block.directory),
+                     std::move(directory), &block.directory_hint);
 }
 
 bool SegmentReader::IsInCachedChunk(const ByteRange& range) const {
@@ -196,21 +215,61 @@ bool SegmentReader::IsInCachedChunk(const ByteRange& range) const {
   return entry != nullptr && entry->hint.GetEntry() != nullptr;
 }
 
-absl::StatusOr<std::shared_ptr<const KeyFilter>> SegmentReader::GetKeyFilter(
-    const BlockEntry& block) {
-  if (block.filter.size == 0) return MakeDataLossError("missing key filter", block.filter.offset);
-  const CacheKey key = cache_keys().GetRangeKey(block.filter);
-  if (auto cached = caches_->metadata.Find<KeyFilter>(key)) return cached;
+bool SegmentReader::NeedsDiskRead(const ByteRange& range) const {
+  const bool is_buffered = buffer_ && range.offset >= buffer_offset_ &&
+                           range.EndsAtOrBefore(buffer_offset_ + buffer_->size());
+  return !is_buffered && range.EndsAtOrBefore(segment_->GetSize()) && !IsInCachedChunk(range);
+}
+
+SegmentReader::KeyFilterRef SegmentReader::FindCachedKeyFilter(const BlockEntry& block) const {
+  return caches_->pages.Find<KeyFilter>(cache_keys().GetFilterKey(block));
+}
+
+absl::StatusOr<SegmentReader::KeyFilterRef> SegmentReader::LoadKeyFilter(const BlockEntry& block,
+                                                                         bool keeps_words) {
   NYALA_ASSIGN_OR_RETURN(const std::string_view bytes, ReadVerified(block.filter));
-  return caches_->metadata.Insert(key, KeyFilter(bytes));
+  const size_t table_offset = bytes.size() - block.row_group_table_size;
+  return caches_->pages.Insert(
+      cache_keys().GetFilterKey(block),
+      KeyFilter(bytes.substr(0, keeps_words ? table_offset : 0), bytes.substr(table_offset)));
+}
+
+void SegmentReader::ComputeKeyFilter(const BlockEntry& block, const ColumnVector& keys) const {
+  caches_->pages.Insert(cache_keys().GetFilterKey(block), KeyFilter(HashKeys(keys)));
 }
 
 absl::Status SegmentReader::AppendPage(uint32_t column, const PageEntry& page, ColumnVector& output,
                                        bool is_result_cached) {
   NYALA_ASSIGN_OR_RETURN(const std::string_view bytes, ReadVerified(page.bytes, is_result_cached));
+  if (const auto slice = DecodeKeySlicePage(bytes); slice && column >= kSystemColumnCount) {
+    return AppendKeySlice(*slice, page, output);
+  }
   if (!AppendDecodedPage(bytes, page.row_count, output) ||
       (column == kKeyColumn && output.has_dictionary)) {
     return MakeDataLossError("malformed page", page.bytes.offset);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status SegmentReader::AppendKeySlice(const KeySlice& slice, const PageEntry& page,
+                                           ColumnVector& output) {
+  const auto make_error = [&] {
+    return MakeDataLossError("malformed key slice", page.bytes.offset);
+  };
+  if (slice.block_index >= index_->blocks.size()) return make_error();
+  const BlockEntry& block = index_->blocks[slice.block_index];
+  DirectoryRef directory = uses_caches_ ? FindCachedDirectory(block) : nullptr;
+  if (!directory) {
+    NYALA_ASSIGN_OR_RETURN(BlockDirectory uncached, ReadDirectory(block));
+    directory = std::make_shared<const BlockDirectory>(std::move(uncached));
+  }
+  const PageEntry& key_page = directory->GetPages(kKeyColumn)[0];
+  const PageRef cached_keys = uses_caches_ ? FindCachedPage(key_page, nullptr) : nullptr;
+  ColumnVector keys(false);
+  if (!cached_keys) NYALA_RETURN_IF_ERROR(AppendPage(kKeyColumn, key_page, keys));
+  if (block.row_count != page.row_count ||
+      !AppendSlicedKeys(slice, cached_keys ? *cached_keys : keys, output)) {
+    return make_error();
   }
   return absl::OkStatus();
 }
@@ -228,7 +287,7 @@ absl::StatusOr<SegmentReader::PageRef> SegmentReader::GetPage(uint32_t column,
   NYALA_RETURN_IF_ERROR(AppendPage(column, page, vector, column >= kSystemColumnCount));
   column < kSystemColumnCount ? vector.NarrowCodes() : vector.NarrowCodesOrFractions();
   if (hint != nullptr) hint->RecordArray(GetLargestArray(vector));
-  return caches_->pages.Insert(key, std::move(vector), hint);
+  return CacheObject(caches_->pages, key, std::move(vector), hint);
 }
 
 absl::StatusOr<SegmentReader::PageRef> SegmentReader::GetSystemPage(const BlockEntry& block,
@@ -237,34 +296,52 @@ absl::StatusOr<SegmentReader::PageRef> SegmentReader::GetSystemPage(const BlockE
   return GetSystemPage(*directory, column);
 }
 
-absl::Status SegmentReader::AppendFingerprints(const BlockEntry& block, uint32_t first_row,
-                                               uint32_t end_row, PodBuffer<Fingerprint>& output) {
-  if (block.fingerprints.size != 0) {
-    const CacheKey key = cache_keys().GetRangeKey(block.fingerprints);
-    const auto cached =
-        IsInCachedChunk(block.fingerprints) ? nullptr : caches_->pages.Find<BlockFingerprints>(key);
-    NYALA_ASSIGN_OR_RETURN(const std::string_view bytes,
-                           cached ? AsStringView(cached->bytes) : ReadVerified(block.fingerprints));
-    if (!cached && !IsInCachedChunk(block.fingerprints)) {
-      BlockFingerprints copy;
-      copy.bytes.AppendAll(bytes);
-      caches_->pages.Insert(key, std::move(copy));
-    }
+absl::Status SegmentReader::AppendFingerprints(
+    const BlockEntry& block, uint32_t first_row, uint32_t end_row,
+    absl::FunctionRef<absl::StatusOr<const ColumnVector*>()> load_keys,
+    PodBuffer<Fingerprint>& output) {
+  const auto append_rows = [&](std::string_view bytes) {
     std::memcpy(output.Extend(end_row - first_row), bytes.data() + first_row * sizeof(Fingerprint),
                 (end_row - first_row) * sizeof(Fingerprint));
     return absl::OkStatus();
+  };
+  const bool is_stored = block.fingerprints.size != 0;
+  const CacheKey key = cache_keys().GetFingerprintsKey(block);
+  if (!is_stored || !IsInCachedChunk(block.fingerprints)) {
+    const auto cached = caches_->pages.Find<BlockFingerprints>(key);
+    if (cached) return append_rows(AsStringView(cached->bytes));
   }
-  NYALA_ASSIGN_OR_RETURN(const auto keys, GetSystemPage(block, kKeyColumn));
-  for (size_t row = first_row; row < end_row; ++row) {
-    output.Append(GetFingerprint(HashKey(keys->GetEntry(row))));
+  BlockFingerprints fingerprints;
+  if (is_stored) {
+    NYALA_ASSIGN_OR_RETURN(const std::string_view bytes, ReadVerified(block.fingerprints));
+    if (IsInCachedChunk(block.fingerprints)) return append_rows(bytes);
+    fingerprints.bytes.AppendAll(bytes);
+  } else {
+    NYALA_ASSIGN_OR_RETURN(const ColumnVector* keys, load_keys());
+    if (end_row - first_row < block.row_count) {
+      for (size_t row = first_row; row < end_row; ++row) {
+        output.Append(GetFingerprint(HashKey(keys->GetEntry(row))));
+      }
+      return absl::OkStatus();
+    }
+    EncodeFingerprints(HashKeys(*keys), fingerprints.bytes);
   }
-  return absl::OkStatus();
+  return append_rows(
+      AsStringView(CacheObject(caches_->pages, key, std::move(fingerprints))->bytes));
 }
 
 absl::Status SegmentReader::ReadPage(uint32_t column, const PageEntry& page, ColumnVector& output) {
   output.Clear();
   output.is_integer = index_->columns[column].is_integer;
   return AppendPage(column, page, output);
+}
+
+absl::Status SegmentReader::DecodePage(uint32_t column, const PageEntry& page,
+                                       std::string_view bytes, ColumnVector& output) const {
+  output.Clear();
+  output.is_integer = index_->columns[column].is_integer;
+  if (AppendDecodedPage(bytes, page.row_count, output)) return absl::OkStatus();
+  return MakeDataLossError("malformed page", page.bytes.offset);
 }
 
 absl::Status SegmentReader::ReadColumn(const BlockDirectory& directory, uint32_t column,

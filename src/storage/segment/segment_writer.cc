@@ -4,6 +4,8 @@
 
 #include "base/check.h"
 #include "storage/segment/fingerprint_index.h"
+#include "storage/segment/key_slice.h"
+#include "storage/segment/row_group.h"
 
 namespace nyala::storage {
 namespace {
@@ -11,6 +13,16 @@ namespace {
 // A block holds few keys of this size, so two more per block would make the index, which a read
 // loads whole, grow with the data.
 constexpr size_t kMinShortenedKeyBytes = 256;
+// Fingerprints are stored if they add at most about 4% to a block.
+constexpr uint64_t kMinRowBytesForFingerprints = 96;
+// A key filter is stored if the keys, from which it can be computed, take at least twice its size.
+constexpr uint64_t kMinKeyBytesForFilter = 3;
+
+uint64_t SumPageBytes(const BlockDirectory& directory) {
+  uint64_t byte_count = 0;
+  for (const PageEntry& page : directory.pages) byte_count += page.bytes.size;
+  return byte_count;
+}
 
 // Replaces the keys at the boundary of two consecutive blocks by a shorter one strictly in between.
 void ShortenBoundaryKeys(std::string& last_key, std::string& first_key) {
@@ -22,9 +34,6 @@ void ShortenBoundaryKeys(std::string& last_key, std::string& first_key) {
   last_key = first_key;
   last_key.shrink_to_fit();
 }
-
-}  // namespace
-namespace {
 
 // Returns `column` with a dictionary, whose first entry is the value of all `default_rows`.
 ColumnVector ShareDefaultCell(const ColumnVector& column, std::string_view default_cell,
@@ -70,8 +79,18 @@ void SegmentWriter::StartSegment(SegmentKind kind, const schema::Schema& schema)
   }
   cache_id_ = caches_.next_cache_id++;
   stripe_writer_.StartSegment(index_, kind == SegmentKind::kLive ? &caches_ : nullptr, cache_id_);
+  max_row_group_overhead_percent_ = 0;
+  prefers_few_bytes_ = false;
   reserved_row_count_ = 0;
   reserved_bytes_ = 0;
+}
+
+void SegmentWriter::SetLayout(const SegmentLayout& layout) {
+  prefers_few_bytes_ = layout.goal == LayoutGoal::kFewBytes;
+  if (layout.expected_bytes < options_.min_row_group_segment_bytes) return;
+  max_row_group_overhead_percent_ =
+      std::max(options_.max_row_group_overhead_percent,
+               layout.goal == LayoutGoal::kFastLookups ? kLookupOverheadPercent : 0);
 }
 
 BlockEntry SegmentWriter::DescribeBlock() {
@@ -114,7 +133,36 @@ void SegmentWriter::TruncateKeys(BlockEntry& block) {
   }
 }
 
-void SegmentWriter::EncodeColumn(uint32_t position) {
+bool SegmentWriter::TryEncodeKeySlice(uint32_t position) {
+  const ColumnVector& column = columns_[position];
+  const uint32_t column_index = position - kSystemColumnCount;
+  if (!MayOmitDerivedParts() || column.is_integer ||
+      std::ranges::count(schema_->key_column_indexes(), column_index) == 0) {
+    return false;
+  }
+  const std::optional<KeySlice> slice =
+      FindKeySlice(*schema_, column_index, column, columns_[kKeyColumn], index_.blocks.size());
+  // A dictionary is small, and faster to scan.
+  if (!slice || BuildStringDictionary(column, options_.string_page_bytes)) return false;
+  EncodeKeySlicePage(*slice, column_bytes_);
+  encoded_pages_.push_back({column.row_count, static_cast<uint32_t>(column_bytes_.size())});
+  return true;
+}
+
+// Zstandard would save few of the bytes of rows with long strings, and slow the joins of their
+// keys.
+EncodingSet SegmentWriter::ChooseEncodings() const {
+  const auto has_long_strings = [](const ColumnVector& column) {
+    return column.bytes.size() > column.row_count * kMaxZstandardStringBytes;
+  };
+  const bool is_compact =
+      summary_.kind == SegmentKind::kHistory ||
+      (prefers_few_bytes_ &&
+       std::ranges::none_of(std::span(columns_).first(index_.columns.size()), has_long_strings));
+  return is_compact ? options_.compact_encodings : options_.fast_encodings;
+}
+
+void SegmentWriter::EncodeColumn(uint32_t position, EncodingSet encodings) {
   ColumnVector& column = columns_[position];
   NYALA_CHECK(column.row_count == reserved_row_count_, "column ", position, " has ",
               column.row_count, " rows, but ", reserved_row_count_, " were reserved");
@@ -124,32 +172,70 @@ void SegmentWriter::EncodeColumn(uint32_t position) {
     rows.clear();
   }
   ValueRange range;
+  auto kind = schema::TypeKind::kInt64;
   if (position >= kSystemColumnCount) {
-    range = ValueRange::Compute(column, schema_->column(position - kSystemColumnCount).type.kind);
+    kind = schema_->column(position - kSystemColumnCount).type.kind;
+    range = ValueRange::Compute(column, kind);
     index_.columns[position].range.Include(range);
   }
   column_bytes_.Clear();
   encoded_pages_.clear();
   if (position == kKeyColumn) {
-    EncodeKeyPage(column, column_bytes_, encoded_pages_);
+    EncodeKeyPage(column, encodings, column_bytes_, encoded_pages_);
   } else if (column.has_dictionary) {
-    EncodeDictionaryPage(column, column_bytes_, encoded_pages_);
-  } else {
-    EncodeColumnPages(column, options_.string_page_bytes, column_bytes_, encoded_pages_);
+    EncodeDictionaryPage(column, encodings, column_bytes_, encoded_pages_);
+  } else if (position < kSystemColumnCount || !TryEncodeKeySlice(position)) {
+    EncodeColumnPages(column, kind, encodings, options_.string_page_bytes, column_bytes_,
+                      encoded_pages_);
   }
-  stripe_writer_.AddColumn(range, encoded_pages_, AsStringView(column_bytes_));
+  stripe_writer_.AddColumn(position, range, encoded_pages_, AsStringView(column_bytes_));
+}
+
+std::string SegmentWriter::TryAddRowGroups(BlockEntry& block) {
+  const ColumnVector& keys = columns_[kKeyColumn];
+  const BlockDirectory& directory = stripe_writer_.GetDirectory();
+  std::vector<RowGroupInput> inputs(index_.columns.size());
+  if (block.has_tombstones) inputs[kTombstoneColumn].cells = &columns_[kTombstoneColumn];
+  uint64_t copied_bytes = directory.GetColumnRange(kKeyColumn).size;
+  for (const uint32_t column_index : schema_->value_column_indexes()) {
+    const uint32_t position = kSystemColumnCount + column_index;
+    if (!stripe_writer_.IsColumnBuffered(position)) {
+      inputs[position].pages = directory.GetPages(position);
+      continue;
+    }
+    if (columns_[position].has_dictionary) return {};  // Each copy would repeat the long default.
+    inputs[position] = {&columns_[position], schema_->column(column_index).type.kind};
+    copied_bytes += directory.GetColumnRange(position).size;
+  }
+  const uint64_t max_overhead_bytes =
+      SumPageBytes(directory) * max_row_group_overhead_percent_ / 100;
+  if (copied_bytes > max_overhead_bytes) return {};
+
+  const uint64_t group_count = copied_bytes / options_.row_group_bytes + 1;
+  EncodedRowGroups encoded =
+      EncodeRowGroups(keys, std::span(inputs).subspan(kFirstRowGroupColumn),
+                      (keys.row_count + group_count - 1) / group_count, file_.GetSegmentBytes());
+  if (encoded.groups.size() + encoded.table.size() > max_overhead_bytes) return {};
+  file_.Append(encoded.groups);
+  block.row_group_bytes = encoded.groups.size();
+  block.row_group_table_size = encoded.table.size();
+  return std::move(encoded.table);
 }
 
 void SegmentWriter::AddLiveBlock(BlockEntry block) {
-  const ColumnVector& keys = columns_[kKeyColumn];
-  PodBuffer<uint64_t> key_hashes(keys.row_count);
-  column_bytes_.Resize(keys.row_count * sizeof(Fingerprint));
-  for (size_t row = 0; row < keys.row_count; ++row) {
-    key_hashes[row] = HashKey(keys.GetEntry(row));
-    StoreFixed(column_bytes_.data() + row * sizeof(Fingerprint), GetFingerprint(key_hashes[row]));
-  }
-  stripe_writer_.AddBlock(std::move(block), AsStringView(column_bytes_),
-                          KeyFilter(key_hashes).GetBytes());
+  const std::string table = max_row_group_overhead_percent_ != 0 ? TryAddRowGroups(block) : "";
+  const BlockDirectory& directory = stripe_writer_.GetDirectory();
+  const bool stores_filter =
+      !MayOmitDerivedParts() || !table.empty() ||
+      directory.GetColumnRange(kKeyColumn).size >= block.row_count * kMinKeyBytesForFilter;
+  const bool stores_fingerprints =
+      !MayOmitDerivedParts() ||
+      SumPageBytes(directory) >= block.row_count * kMinRowBytesForFingerprints;
+  const PodBuffer<uint64_t> key_hashes = HashKeys(columns_[kKeyColumn]);
+  EncodeFingerprints(key_hashes, column_bytes_);
+  stripe_writer_.AddBlock(
+      std::move(block), stores_filter ? std::string(KeyFilter(key_hashes).GetBytes()) + table : "",
+      AsStringView(column_bytes_), stores_fingerprints);
 }
 
 void SegmentWriter::WriteBlock() {
@@ -158,11 +244,14 @@ void SegmentWriter::WriteBlock() {
   if (options_.truncates_index_keys) TruncateKeys(block);
   // A separator is shorter than `block.first_key`, so no reader takes it for a truncated key.
   if (!index_.blocks.empty()) ShortenBoundaryKeys(index_.blocks.back().last_key, block.first_key);
-  for (uint32_t position = 0; position < index_.columns.size(); ++position) EncodeColumn(position);
+  const EncodingSet encodings = ChooseEncodings();
+  for (uint32_t position = 0; position < index_.columns.size(); ++position) {
+    EncodeColumn(position, encodings);
+  }
   if (summary_.kind == SegmentKind::kLive) {
     AddLiveBlock(std::move(block));
   } else {
-    stripe_writer_.AddBlock(std::move(block), {}, {});
+    stripe_writer_.AddBlock(std::move(block));
   }
   for (ColumnVector& column : columns()) column.Clear();
   reserved_row_count_ = 0;

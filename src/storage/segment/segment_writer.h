@@ -10,6 +10,7 @@
 #include "storage/encoding/page_encoding.h"
 #include "storage/segment/segment.h"
 #include "storage/segment/segment_index.h"
+#include "storage/segment/segment_layout.h"
 #include "storage/segment/stripe_writer.h"
 #include "storage/storage_options.h"
 
@@ -25,6 +26,9 @@ class SegmentWriter {
 
   // `schema` must live until the segment ends.
   void StartSegment(SegmentKind kind, const schema::Schema& schema);
+
+  // May follow StartSegment(). Has no effect on history.
+  void SetLayout(const SegmentLayout& layout);
 
   // `row_bytes` is about the size of the row's key and cells. Returns true if the block is full.
   bool ReserveRow(size_t row_bytes) {
@@ -48,7 +52,13 @@ class SegmentWriter {
  private:
   BlockEntry DescribeBlock();
   void TruncateKeys(BlockEntry& block);
-  void EncodeColumn(uint32_t position);
+  // Those that can be computed from the current block's keys.
+  bool MayOmitDerivedParts() const { return reserved_row_count_ >= options_.min_derived_row_count; }
+  bool TryEncodeKeySlice(uint32_t position);
+  EncodingSet ChooseEncodings() const;
+  void EncodeColumn(uint32_t position, EncodingSet encodings);
+  // Writes the block's row groups and returns their table, or returns an empty string.
+  std::string TryAddRowGroups(BlockEntry& block);
   void AddLiveBlock(BlockEntry block);
 
   const SegmentOptions options_;
@@ -59,6 +69,8 @@ class SegmentWriter {
   SegmentSummary summary_;
   SegmentIndex index_;
   uint64_t cache_id_ = 0;
+  uint64_t max_row_group_overhead_percent_ = 0;
+  bool prefers_few_bytes_ = false;
   uint32_t reserved_row_count_ = 0;
   uint64_t reserved_bytes_ = 0;
 

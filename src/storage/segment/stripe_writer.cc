@@ -25,13 +25,13 @@ void StripeWriter::StartSegment(SegmentIndex& index, SegmentCaches* caches, uint
   buffered_bytes_ = 0;
 }
 
-void StripeWriter::AddColumn(const ValueRange& range, std::span<const EncodedPage> pages,
-                             std::string_view bytes) {
+void StripeWriter::AddColumn(uint32_t position, const ValueRange& range,
+                             std::span<const EncodedPage> pages, std::string_view bytes) {
   BlockDirectory& directory = current_block_.directory;
   uint64_t row_count = 0;
   for (const EncodedPage& page : pages) row_count += page.row_count;
   const bool is_buffered = bytes.size() <= row_count * options_.max_chunked_cell_bytes;
-  PodBuffer<char>& stream = column_streams_[directory.columns.size()];
+  PodBuffer<char>& stream = column_streams_[position];
   uint64_t offset = is_buffered ? stream.size() : file_.GetSegmentBytes();
   if (is_buffered) {
     stream.AppendAll(bytes);
@@ -39,10 +39,13 @@ void StripeWriter::AddColumn(const ValueRange& range, std::span<const EncodedPag
   } else {
     file_.Append(bytes);
   }
-  current_block_.is_column_buffered.push_back(is_buffered);
-  directory.columns.reserve(index_->columns.size());
-  directory.columns.push_back(
-      {range, static_cast<uint32_t>(directory.pages.size()), static_cast<uint16_t>(pages.size())});
+  current_block_.is_column_buffered.resize(index_->columns.size());
+  current_block_.is_column_buffered[position] = is_buffered;
+  directory.columns.resize(index_->columns.size());
+  BlockDirectory::Column& column = directory.columns[position];
+  column.range = range;
+  column.first_page = directory.pages.size();
+  column.page_count = pages.size();
   uint32_t first_row = 0;
   for (const EncodedPage& page : pages) {
     directory.pages.push_back(
@@ -53,8 +56,12 @@ void StripeWriter::AddColumn(const ValueRange& range, std::span<const EncodedPag
   }
 }
 
-void StripeWriter::AddBlock(BlockEntry block, std::string_view fingerprints,
-                            std::string_view key_filter) {
+void StripeWriter::AddBlock(BlockEntry block, std::string_view key_filter,
+                            std::string_view fingerprints, bool stores_fingerprints) {
+  if (!stores_fingerprints) {
+    current_block_.unstored_fingerprints.bytes.AppendAll(fingerprints);
+    buffered_bytes_ += std::exchange(fingerprints, {}).size();
+  }
   block.fingerprints = BufferBytes(fingerprint_stream_, fingerprints);
   block.filter = BufferBytes(filter_stream_, key_filter);
   index_->blocks.push_back(std::move(block));
@@ -72,7 +79,7 @@ ByteRange StripeWriter::BufferBytes(PodBuffer<char>& stream, std::string_view by
 void StripeWriter::WriteStripe() {
   for (uint32_t position = 0; position < column_streams_.size(); ++position) {
     const uint64_t offset = WriteStream(column_streams_[position]);
-    for (auto& [directory, is_column_buffered] : pending_blocks_) {
+    for (auto& [directory, is_column_buffered, fingerprints] : pending_blocks_) {
       if (!is_column_buffered[position]) continue;
       const BlockDirectory::Column& column = directory.columns[position];
       for (uint32_t page = 0; page < column.page_count; ++page) {
@@ -94,14 +101,19 @@ void StripeWriter::WriteStripe() {
   write_block_parts(directory_stream_, &BlockEntry::directory);
   WriteChunk();
   for (size_t index = 0; caches_ != nullptr && index < blocks.size(); ++index) {
-    CacheDirectory(blocks[index], std::move(pending_blocks_[index].directory));
+    CacheBlock(blocks[index], std::move(pending_blocks_[index]));
   }
   pending_blocks_.clear();
   buffered_bytes_ = 0;
   ++stripe_index_;
 }
 
-void StripeWriter::CacheDirectory(const BlockEntry& block, BlockDirectory directory) {
+void StripeWriter::CacheBlock(const BlockEntry& block, PendingBlock pending) {
+  if (!pending.unstored_fingerprints.bytes.empty()) {
+    caches_->pages.Insert(cache_keys_.GetFingerprintsKey(block),
+                          std::move(pending.unstored_fingerprints));
+  }
+  BlockDirectory& directory = pending.directory;
   for (uint32_t column = 0; column < directory.columns.size(); ++column) {
     const ByteRange range = directory.GetColumnRange(column);
     if (const ChunkEntry* chunk = index_->FindChunk(range)) {

@@ -20,12 +20,19 @@ class StripeWriter {
   // chunks and directories, so that the segment's first scan reads nothing from the disk.
   void StartSegment(SegmentIndex& index, SegmentCaches* caches, uint64_t cache_id);
 
-  // Adds the next column of the current block, whose `pages` are the consecutive parts of `bytes`.
-  void AddColumn(const ValueRange& range, std::span<const EncodedPage> pages,
+  // Adds a column of the current block, whose `pages` are the consecutive parts of `bytes`.
+  void AddColumn(uint32_t position, const ValueRange& range, std::span<const EncodedPage> pages,
                  std::string_view bytes);
 
-  // Follows the block's last column.
-  void AddBlock(BlockEntry block, std::string_view fingerprints, std::string_view key_filter);
+  // Of the current block's added columns. The offsets of a buffered one are not final.
+  const BlockDirectory& GetDirectory() const { return current_block_.directory; }
+  bool IsColumnBuffered(uint32_t position) const {
+    return current_block_.is_column_buffered[position];
+  }
+
+  // Follows the block's last column. Unless it `stores_fingerprints`, they are only cached.
+  void AddBlock(BlockEntry block, std::string_view key_filter = {},
+                std::string_view fingerprints = {}, bool stores_fingerprints = true);
 
   // Follows the segment's last block.
   void WriteStripe();
@@ -35,13 +42,14 @@ class StripeWriter {
   struct PendingBlock {
     BlockDirectory directory;
     std::vector<bool> is_column_buffered;
+    BlockFingerprints unstored_fingerprints;
   };
 
   // Each returns where the bytes start, in the stream and in the segment.
   ByteRange BufferBytes(PodBuffer<char>& stream, std::string_view bytes);
   uint64_t WriteStream(PodBuffer<char>& stream);
   void WriteChunk();
-  void CacheDirectory(const BlockEntry& block, BlockDirectory directory);
+  void CacheBlock(const BlockEntry& block, PendingBlock pending);
 
   const SegmentOptions options_;
   SegmentFile& file_;

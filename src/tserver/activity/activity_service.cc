@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "absl/container/btree_set.h"
+#include "absl/container/flat_hash_map.h"
 #include "absl/strings/str_cat.h"
 #include "base/callback_guard.h"
 #include "diagnosis/activity.h"
@@ -68,7 +69,19 @@ class TabletServerActivity final : public ActivityService {
 
  private:
   void CountPart(RequestKind kind, TabletId tablet_id) override {
-    if (context_.tablets.FindTablet(tablet_id) != nullptr) traffic_.RecordPart(kind, tablet_id);
+    Tablet* tablet = context_.tablets.FindTablet(tablet_id);
+    if (tablet == nullptr) return;
+    traffic_.RecordPart(kind, tablet_id);
+    if (kind == RequestKind::kScan) context_.load_meter.RecordScanPage(*tablet);
+  }
+
+  void CountGet(TabletId tablet_id,
+                const google::protobuf::RepeatedPtrField<std::string>& keys) override {
+    Tablet* tablet = context_.tablets.FindTablet(tablet_id);
+    if (tablet == nullptr) return;
+    traffic_.RecordPart(RequestKind::kGet, tablet_id);
+    context_.load_meter.RecordGet(*tablet, keys.size());
+    for (const std::string& key : keys) tablet->load().SampleKey(key);
   }
 
   void TrackTabletRequest(RequestKind kind, rpc::ServerCall& call, TabletId tablet_id) override {
@@ -125,6 +138,7 @@ class TabletServerActivity final : public ActivityService {
     };
     if (request.tablet_id() == 0) {
       context_.tablets.VisitTablets(add_tablet);
+      ListUsages(request.table_id(), response);
     } else if (Tablet* tablet = context_.tablets.FindTablet(TabletId(request.tablet_id()))) {
       add_tablet(*tablet);
       response.set_applied_index(tablet->replica().GetAppliedEntry().index);
@@ -133,6 +147,31 @@ class TabletServerActivity final : public ActivityService {
     scans_.ListScans(TableId(request.table_id()), response);
     diagnosis::KeepHeaviestEntries(response, request.max_entry_count());
     return response;
+  }
+
+  void ListUsages(uint64_t only_table_id, proto::GetActivityResponse& response) const {
+    proto::Usage& server = *response.add_servers();
+    server.set_id(context_.host->GetServerId().value());
+    absl::flat_hash_map<uint64_t, proto::Usage*> tables;
+    context_.tablets.VisitTablets([&](Tablet& tablet) {
+      const uint64_t table_id = tablet.table().table_id().value();
+      if (tablet.is_split() || (only_table_id != 0 && only_table_id != table_id)) return;
+      const bool is_leader = tablet.replica().IsReadyLeader();
+      const auto add_replica = [&](proto::Usage& usage) -> proto::Usage& {
+        usage.set_load(usage.load() + tablet.load().GetTotalLoad(is_leader));
+        usage.set_data_bytes(usage.data_bytes() + tablet.MeasureDataBytes());
+        return usage;
+      };
+      add_replica(server);
+      proto::Usage*& table = tables[table_id];
+      if (table == nullptr) table = response.add_tables();
+      add_replica(*table).set_id(table_id);
+      table->set_table_id(table_id);
+      if (!is_leader) return;
+      proto::Usage& usage = add_replica(*response.add_tablets());
+      usage.set_id(tablet.id().value());
+      usage.set_table_id(table_id);
+    });
   }
 
   // A master whose catalog lags may not know a table.

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "google/protobuf/repeated_ptr_field.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
 
@@ -27,7 +28,13 @@ class ActivityService {
   // first.
   template <typename Parts>
   void TrackRequest(RequestKind kind, rpc::ServerCall& call, const Parts& parts) {
-    for (const auto& part : parts) CountPart(kind, TabletId(part.tablet_id()));
+    for (const auto& part : parts) {
+      if constexpr (requires { part.encoded_keys(); }) {
+        CountGet(TabletId(part.tablet_id()), part.encoded_keys());
+      } else {
+        CountPart(kind, TabletId(part.tablet_id()));
+      }
+    }
     if (!parts.empty()) TrackTabletRequest(kind, call, TabletId(parts[0].tablet_id()));
   }
 
@@ -50,6 +57,8 @@ class ActivityService {
 
  private:
   virtual void CountPart(RequestKind kind, TabletId tablet_id) = 0;
+  virtual void CountGet(TabletId tablet_id,
+                        const google::protobuf::RepeatedPtrField<std::string>& keys) = 0;
   virtual void TrackTabletRequest(RequestKind kind, rpc::ServerCall& call, TabletId tablet_id) = 0;
   virtual std::shared_ptr<const std::atomic<bool>> TrackTabletScan(rpc::ServerCall& call,
                                                                    uint32_t scan_number,

@@ -26,7 +26,11 @@ absl::Status ApplyWrite(const TabletCommand& command, Timestamp timestamp, Offli
 absl::Status ApplyCommand(const TabletCommand& command, Timestamp timestamp,
                           OfflineTablet& tablet) {
   if (command.kind == TabletCommand::Kind::kWrite) return ApplyWrite(command, timestamp, tablet);
-  tablet.is_sealed |= command.kind == TabletCommand::Kind::kSeal;
+  if (command.kind == TabletCommand::Kind::kSeal) tablet.lifecycle = TabletLifecycle::kSealed;
+  if (command.kind == TabletCommand::Kind::kSplit) {
+    tablet.lifecycle = TabletLifecycle::kSplit;
+    tablet.split = DecodeSplit(command.body, timestamp);
+  }
   if (!command.HasPatch() && command.kind != TabletCommand::Kind::kAlterSchema) {
     return absl::OkStatus();
   }
@@ -56,7 +60,9 @@ absl::StatusOr<OfflineTablet> RestoreOfflineTablet(const OfflineReplica& replica
     return absl::DataLossError("the checkpoint is malformed or has an unknown format version");
   }
   OfflineTablet tablet{.partition = state->partition,
-                       .is_sealed = state->is_sealed,
+                       .keys = state->origin ? state->origin->keys : schema::KeyRange(),
+                       .lifecycle = state->lifecycle,
+                       .split = state->split,
                        .snapshot = {std::string(state->store_state), replica.snapshot.extents}};
   NYALA_ASSIGN_OR_RETURN(tablet.table, TableMetadata::Decode(state->table));
   std::atomic<uint64_t> next_cache_id = 1;

@@ -9,6 +9,7 @@
 #include "storage/scan/salvage_scan.h"
 #include "tserver/offline/offline_directory.h"
 #include "tserver/table_metadata.h"
+#include "tserver/tablet_state.h"
 
 namespace nyala::tserver {
 
@@ -16,7 +17,9 @@ namespace nyala::tserver {
 struct OfflineTablet {
   std::shared_ptr<TableMetadata> table;  // With the latest schema.
   schema::KeyRange partition;
-  bool is_sealed = false;
+  schema::KeyRange keys;
+  TabletLifecycle lifecycle = TabletLifecycle::kServing;  // kReleased only if the rows are gone.
+  std::shared_ptr<const AppliedSplit> split;
   storage::StoreSnapshot snapshot;
   storage::LoggedRowMap logged_rows;
   Timestamp last_write_timestamp = 0;  // Of the last write that changed a row.

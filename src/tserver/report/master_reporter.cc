@@ -7,6 +7,7 @@
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_format.h"
 #include "base/check.h"
+#include "base/release.h"
 #include "replication/log/data_directory.h"
 
 namespace nyala::tserver {
@@ -41,7 +42,7 @@ void ObserveMasterClock(const proto::HeartbeatResponse& response, const Clock& c
 
 MasterReporter::MasterReporter(const Runtime& runtime, const TabletServerOptions& options,
                                replication::Host& host, SuspectList& suspects,
-                               TabletDirectory& tablets)
+                               TabletDirectory& tablets, LoadMeter& load_meter)
     : runtime_(runtime),
       options_(options),
       host_(host),
@@ -53,7 +54,10 @@ MasterReporter::MasterReporter(const Runtime& runtime, const TabletServerOptions
                        }),
       suspects_(suspects),
       tablets_(tablets),
+      load_meter_(load_meter),
       omitted_tablets_(runtime, replication::GetStateDirectory(options.host)),
+      authorizer_(runtime, replication::GetStateDirectory(options.host), tablets,
+                  [this] { return SendExtraHeartbeats(); }),
       heartbeat_timer_(runtime.executor),
       report_timer_(runtime.executor) {
   UpdateLinks();
@@ -100,6 +104,14 @@ void MasterReporter::OnHeartbeatTimer() {
                             (host_.IsActive() ? 1 : kStartupSpeedup);
   const Duration delay = interval - interval / 10 + runtime_.random.AddJitter(interval / 10);
   heartbeat_timer_.Start(runtime_.clock.GetMonotonicTime() + delay, [this] { OnHeartbeatTimer(); });
+}
+
+bool MasterReporter::SendExtraHeartbeats() {
+  for (const LinkRef& link : links_) {
+    link->is_heartbeat_due |= link->state == Link::State::kConfirmed;
+  }
+  SendHeartbeats();
+  return !FindReachableMaster().empty();
 }
 
 void MasterReporter::ScheduleCreditRequest() {
@@ -164,9 +176,14 @@ void MasterReporter::SendHeartbeat(const LinkRef& link) {
   *request.mutable_info() = host_.GetServerInfo();
   *request.mutable_disk() = space::ToProto(host_.GetSpaceStatus());
   request.set_memory_limit_bytes(std::max(options_.memory_limit_bytes, kMinProcessMemoryBytes));
+  if (const proto::LoadReport& load = load_meter_.UpdateReport();
+      host_.GetFeatureLevel() >= kRelease05FeatureLevel) {
+    *request.mutable_load() = load;
+  }
   request.set_is_active(link->has_reported_active = host_.IsActive());
   request.set_sequence_number(++sequence_number_);
   *request.mutable_directory_version() = link->directory_version;
+  request.set_access_policy_version(authorizer_.GetPolicyVersion());
   request.set_rolled_back_master_boot_id(link->rolled_back_boot_id);
 
   // An unreachable master is probed without a report. So is one whose history is unchecked: the
@@ -183,7 +200,8 @@ void MasterReporter::SendHeartbeat(const LinkRef& link) {
   relaying_client_.Call<proto::HeartbeatResponse>(
       {.address = link->address, .cluster_id = host_.GetClusterId(), .timeout = kHeartbeatTimeout},
       proto::METHOD_HEARTBEAT, request,
-      [this, link](const absl::StatusOr<rpc::Reply<proto::HeartbeatResponse>>& reply) {
+      [this, link, send_time = runtime_.clock.GetMonotonicTime()](
+          const absl::StatusOr<rpc::Reply<proto::HeartbeatResponse>>& reply) {
         link->is_in_flight = false;
         if (reply.ok() && reply->message.is_rolled_back() &&
             ClusterId(reply->message.cluster_id()) == host_.GetClusterId()) {
@@ -192,6 +210,9 @@ void MasterReporter::SendHeartbeat(const LinkRef& link) {
           return;
         }
         reply.ok() ? OnResponse(*link, reply->message) : OnFailure(*link, reply.status());
+        if (link->state == Link::State::kConfirmed) {
+          authorizer_.OnHeartbeatResponse(reply->message, send_time);
+        }
         UpdateLinks();
         UpdateSuspects();
         UpdateActivation();

@@ -13,6 +13,8 @@
 #include "rpc/relay.h"
 #include "rpc/rpc_client.h"
 #include "runtime/runtime.h"
+#include "tserver/access/tablet_authorizer.h"
+#include "tserver/activity/load_meter.h"
 #include "tserver/report/omitted_tablet_store.h"
 #include "tserver/report/quarantine_cleaner.h"
 #include "tserver/report/replica_report_queue.h"
@@ -27,7 +29,11 @@ class MasterReporter {
  public:
   // The arguments outlive the reporter.
   MasterReporter(const Runtime& runtime, const TabletServerOptions& options,
-                 replication::Host& host, SuspectList& suspects, TabletDirectory& tablets);
+                 replication::Host& host, SuspectList& suspects, TabletDirectory& tablets,
+                 LoadMeter& load_meter);
+
+  TabletAuthorizer& authorizer() { return authorizer_; }
+  const TabletAuthorizer& authorizer() const { return authorizer_; }
 
   // Applies what the masters told an earlier boot. Blocks, and precedes Start().
   absl::Status RestoreOmittedTablets();
@@ -62,6 +68,7 @@ class MasterReporter {
   using LinkRef = std::shared_ptr<Link>;
 
   void OnHeartbeatTimer();
+  bool SendExtraHeartbeats();  // Returns whether any master is reachable.
   void ScheduleCreditRequest();
   void ScheduleReport();
   void SendHeartbeats();
@@ -82,7 +89,9 @@ class MasterReporter {
   rpc::RelayingClient relaying_client_;
   SuspectList& suspects_;
   TabletDirectory& tablets_;
+  LoadMeter& load_meter_;
   OmittedTabletStore omitted_tablets_;
+  TabletAuthorizer authorizer_;
   std::vector<LinkRef> links_;  // The configured addresses come first.
   QuarantineCleaner quarantine_cleaner_{runtime_, host_, *rpc_client_};
   absl::btree_set<uint64_t> banned_master_ids_;

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "absl/container/inlined_vector.h"
@@ -20,6 +21,8 @@ struct QueryMemory;
 struct Page {
   int scan_index = 0;
   storage::TabletView view;
+  std::string_view start_key;  // Both point into the request, or are empty.
+  std::string_view end_key;
 };
 
 struct PageResult {

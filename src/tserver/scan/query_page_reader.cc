@@ -120,9 +120,9 @@ class QueryPageReader final : public PageReader {
 
   ResumeKey ScanPage(const Page& page, QuerySink& sink) const {
     const storage::CompiledScan& scan = context_.prepared->scan();
-    storage::ScanPageRequest request{scan, context_.request.scans(page.scan_index).start_key(),
+    storage::ScanPageRequest request{scan, page.start_key,
                                      static_cast<uint64_t>(context_.max_page_bytes),
-                                     context_.request.ordered()};
+                                     context_.request.ordered(), page.end_key};
     if (!request.is_ordered) return page.view.ScanIntoSink(request, sink);
     std::optional<std::string> resume_key;
     const MonotonicTime deadline = sink.GetTime() + kTimeSlice;

@@ -36,10 +36,9 @@ class RowPageReader final : public PageReader {
         on_result(context_.MakeUnreadResult(page.scan_index));
         continue;
       }
-      absl::StatusOr<std::optional<std::string>> resume_key =
-          page.view.ScanPage({scan, request.scans(page.scan_index).start_key(),
-                              static_cast<uint64_t>(max_bytes), request.ordered()},
-                             builder);
+      absl::StatusOr<std::optional<std::string>> resume_key = page.view.ScanPage(
+          {scan, page.start_key, static_cast<uint64_t>(max_bytes), request.ordered(), page.end_key},
+          builder);
       if (!resume_key.ok()) {
         builder = schema::ColumnBatchBuilder(scan.projected_types);
         on_result({{page.scan_index}, std::move(resume_key)});

@@ -85,7 +85,7 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
  public:
   ScanCall(ServerContext& context, ScanService& service, proto::ScanRequest request,
            std::shared_ptr<PreparedScan> prepared, rpc::ServerCallPtr call)
-      : TabletCall(context, std::move(call), request.scans_size()),
+      : TabletCall(context, std::move(call), request.scans_size(), request.header()),
         context_(context),
         metrics_(service.metrics),
         admission_(service.admission),
@@ -204,6 +204,12 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
     }
     tablet->RecordScan(request_.timestamp());
     pages_.push_back({scan_index, *std::move(view)});
+    // A key that excludes none of the tablet's rows would only slow the scan of its memtable.
+    const auto& scan = request_.scans(scan_index);
+    const schema::KeyRange& bounds = tablet->GetKeyRange();
+    if (scan.start_key() > bounds.lower) pages_.back().start_key = scan.start_key();
+    if (bounds.upper.empty() || scan.end_key() < bounds.upper)
+      pages_.back().end_key = scan.end_key();
     const storage::TabletStoreStatistics statistics = tablet->store().GetStatistics();
     stored_bytes_ += statistics.stored_bytes + statistics.memtable_bytes;
     if (!std::exchange(is_adding_pages_, true)) {

@@ -1,5 +1,6 @@
 #include "tserver/write/row_evaluator.h"
 
+#include <algorithm>
 #include <bit>
 #include <limits>
 #include <utility>
@@ -9,6 +10,7 @@
 #include "base/units.h"
 #include "proto/tserver_write.pb.h"
 #include "schema/row.h"
+#include "schema/row_condition.h"
 
 namespace nyala::tserver {
 namespace {
@@ -30,8 +32,8 @@ absl::StatusOr<Cell> AddCells(const schema::Column& column, Cell existing, Cell 
   const size_t width = existing.bytes.size();
   const int64_t maximum = std::numeric_limits<int64_t>::max() >> (64 - 8 * width);
   if (__builtin_add_overflow(left, right, &sum) || sum > maximum || sum < -maximum - 1) {
-    const std::string operation =
-        names_operands ? absl::StrCat("adding ", right, " to ", left) : "the increment";
+    // A retry record keeps the message after a purge, so it must not have the stored value.
+    const std::string operation = names_operands ? absl::StrCat("adding ", right) : "the increment";
     return schema::MakeColumnError(column,
                                    absl::StrCat(operation, " overflows ", FormatType(column.type)));
   }
@@ -43,6 +45,12 @@ void AppendValueError(EvaluatedWrite& write, uint32_t row_index, const absl::Sta
                             {status.message().data(), status.message().size()});
 }
 
+absl::Status MakeGroupSizeError(const char* verb) {
+  return absl::InvalidArgumentError(absl::StrCat("the rows that the atomic write ", verb,
+                                                 " exceed the limit of ", schema::kMaxGroupBytes,
+                                                 " bytes"));
+}
+
 }  // namespace
 
 RowEvaluator::RowState* RowEvaluator::TrackKey(std::string_view key) {
@@ -50,81 +58,140 @@ RowEvaluator::RowState* RowEvaluator::TrackKey(std::string_view key) {
   return is_new ? &entry->second : nullptr;
 }
 
-bool RowEvaluator::IsValueUnread(std::string_view key) const {
-  const RowState& state = states_.at(key);
-  return state && state->size() < schema_->fixed_bytes();
+RowEvaluator::ValueState RowEvaluator::GetValueState(const schema::WriteRow& row) const {
+  if (row.IsGroup()) {
+    ValueState group_state = ValueState::kUnneeded;
+    schema::VisitWriteRows(*schema_, row.value, [&](const schema::WriteRow& member) {
+      group_state = std::max(group_state, GetValueState(member));
+    });
+    return group_state;
+  }
+  if (!NeedsExistingValue(*schema_, row)) return ValueState::kUnneeded;
+  const RowState& state = states_.at(row.key);
+  return state && state->size() < schema_->fixed_bytes() ? ValueState::kUnread : ValueState::kRead;
 }
 
-EvaluatedWrite RowEvaluator::EvaluateBatch(std::string_view batch, bool has_invalid_values,
-                                           size_t max_bytes, bool encodes_error_runs) {
-  EvaluatedWrite write{.row_errors = rpc::RowErrorEncoder(encodes_error_runs)};
+EvaluatedWrite RowEvaluator::EvaluateBatch(std::string_view batch,
+                                           const EvaluationOptions& options) {
+  options_ = options;
+  EvaluatedWrite write{.row_errors = rpc::RowErrorEncoder(options.encodes_error_runs)};
   write.rows.reserve(batch.size());
   schema::WriteBatchReader reader(*schema_, batch);
   schema::WriteRow row;
   for (uint32_t row_index = 0; reader.ReadRow(row); ++row_index) {
-    if (!write.has_deferred_rows && NeedsExistingValue(*schema_, row)) {
-      write.lacks_value = IsValueUnread(row.key);
-      write.has_deferred_rows = write.lacks_value || write.rows.size() > max_bytes;
+    write.has_deferred_rows |= options.has_read_first_group && row_index > 0;
+    const ValueState state = write.has_deferred_rows ? ValueState::kUnneeded : GetValueState(row);
+    if (state == ValueState::kUnread && row_index == 0) {
+      if (options.has_read_first_group) {
+        AppendValueError(write, row_index, MakeGroupSizeError("reads"));
+        continue;
+      }
+      write.lacks_first_value = true;
+    }
+    if (state != ValueState::kUnneeded) {
+      write.lacks_value = state == ValueState::kUnread;
+      write.has_deferred_rows = write.lacks_value || write.rows.size() > options.max_bytes;
     }
     if (write.has_deferred_rows) {
       write.row_errors.AddError(row_index, proto::RowError::DEFERRED);
-      continue;
-    }
-    const absl::Status status =
-        has_invalid_values ? schema::ValidateWriteValue(*schema_, row) : absl::OkStatus();
-    if (status.ok()) {
-      EvaluateRow(row, row_index, write);
+    } else if (row.IsGroup()) {
+      EvaluateGroup(row, row_index, write);
     } else {
-      AppendValueError(write, row_index, status);
+      EvaluateRow(row, row_index, write);
     }
   }
   return write;
 }
 
-void RowEvaluator::EvaluateRow(const schema::WriteRow& row, uint32_t row_index,
+void RowEvaluator::EvaluateGroup(const schema::WriteRow& group, uint32_t row_index,
+                                 EvaluatedWrite& write) {
+  EvaluatedWrite members{.row_errors = rpc::RowErrorEncoder(/*encodes_runs=*/true)};
+  members.rows.swap(write.rows);
+  const size_t start_size = members.rows.size();
+  absl::flat_hash_map<RowState*, RowState> former_states;
+  schema::WriteBatchReader reader(*schema_, group.value);
+  schema::WriteRow row;
+  bool is_accepted = true;
+  bool is_too_large = false;
+  for (uint32_t index = 0; is_accepted && !is_too_large && reader.ReadRow(row); ++index) {
+    if (const auto entry = states_.find(row.key);
+        entry != states_.end() && !options_.has_read_first_group) {
+      former_states.try_emplace(&entry->second, entry->second);
+    }
+    is_accepted = EvaluateRow(row, index, members);
+    is_too_large = members.rows.size() - start_size > schema::kMaxGroupBytes;
+  }
+  members.rows.swap(write.rows);
+  if (!is_accepted || is_too_large) {
+    write.rows.resize(start_size);
+    for (auto& [state, former_state] : former_states) *state = std::move(former_state);
+  }
+  if (is_too_large) {
+    AppendValueError(write, row_index, MakeGroupSizeError("writes"));
+  } else if (const std::string errors = members.row_errors.Finish(); !errors.empty()) {
+    write.row_errors.AddError(row_index, proto::RowError::GROUP_ERRORS, errors);
+  }
+}
+
+bool RowEvaluator::EvaluateRow(const schema::WriteRow& row, uint32_t row_index,
                                EvaluatedWrite& write) {
+  if (options_.has_invalid_values) {
+    if (const absl::Status status = schema::ValidateWriteValue(*schema_, row); !status.ok()) {
+      AppendValueError(write, row_index, status);
+      return false;
+    }
+  }
   const auto entry = states_.find(row.key);
   if (entry == states_.end()) {
     NYALA_CHECK(!NeedsExistingRow(*schema_, row), "the key of row ", row_index, " is not tracked");
     write.rows.append(row.encoded);
-    return;
+    return true;
   }
   RowState& state = entry->second;
-  if (const std::optional<uint32_t> index = schema_->version_column_index();
-      index && EvaluateVersion(row, row_index, *index, state, write)) {
-    return;
-  }
   const std::string* existing_value =
       state && !schema::IsDeletedValue(*schema_, *state) ? &*state : nullptr;
+  if (!row.condition.empty() &&
+      !schema::MatchesCondition(*schema_, row.condition,
+                                existing_value != nullptr
+                                    ? std::optional<std::string_view>(*existing_value)
+                                    : std::nullopt)) {
+    write.row_errors.AddError(row_index, proto::RowError::CONDITION_FAILED);
+    return false;
+  }
+  if (const std::optional<uint32_t> index = schema_->version_column_index()) {
+    if (const auto result = EvaluateVersion(row, row_index, *index, state, write)) return *result;
+  }
   if (row.operation == Operation::kInsert && existing_value != nullptr) {
     write.row_errors.AddError(row_index, proto::RowError::KEY_EXISTS);
-    return;
+    return false;
   }
   if (row.operation != Operation::kInsert && row.operation != Operation::kUpsert &&
       existing_value == nullptr) {
     write.row_errors.AddError(row_index, proto::RowError::KEY_NOT_FOUND);
-    return;
+    return false;
   }
   if (row.operation == Operation::kDelete) {
     schema::AppendEncodedRow(Operation::kDelete, row.key, {}, {}, write.rows);
     state.reset();
-    return;
+    return true;
   }
   std::string_view value = row.value;
-  if (NeedsExistingValue(*schema_, row)) {
+  if (row.operation == Operation::kIncrement || !row.presence.empty()) {
     const bool names_operands = write.row_errors.GetEncodedBytes() < kMaxDetailedErrorBytes;
     if (const absl::Status status = MergeRow(row, existing_value, names_operands); !status.ok()) {
       AppendValueError(write, row_index, status);
-      return;
+      return false;
     }
     value = merged_value_;
   }
   schema::AppendEncodedRow(Operation::kUpsert, row.key, {}, value, write.rows);
   state = value;
+  return true;
 }
 
-bool RowEvaluator::EvaluateVersion(const schema::WriteRow& row, uint32_t row_index,
-                                   uint32_t column_index, RowState& state, EvaluatedWrite& write) {
+std::optional<bool> RowEvaluator::EvaluateVersion(const schema::WriteRow& row, uint32_t row_index,
+                                                  uint32_t column_index, RowState& state,
+                                                  EvaluatedWrite& write) {
   const schema::Schema& schema = *schema_;
   const schema::Column& column = schema.column(column_index);
   const bool is_delete = row.operation == Operation::kDelete;
@@ -137,17 +204,22 @@ bool RowEvaluator::EvaluateVersion(const schema::WriteRow& row, uint32_t row_ind
       const schema::Value stored = schema::DecodeCell(column.type.kind, stored_version);
       const schema::Value written = schema::DecodeCell(column.type.kind, version);
       // A delete wins a tie, so that a replay of the deleted row does not restore it.
-      if (written < stored || (is_deleted && written == stored)) return true;
+      if (written < stored || (is_deleted && written == stored)) {
+        if (options_.reports_ignored_rows) {
+          write.row_errors.AddError(row_index, proto::RowError::IGNORED);
+        }
+        return true;
+      }
     }
   } else if (is_deleted &&
              (row.operation == Operation::kInsert || row.operation == Operation::kUpsert)) {
     AppendValueError(write, row_index,
                      schema::MakeColumnError(column, "a row that was deleted needs a new version"));
-    return true;
-  } else if (!state || is_deleted) {
     return false;
+  } else if (!state || is_deleted) {
+    return std::nullopt;
   }
-  if (!is_delete) return false;
+  if (!is_delete) return std::nullopt;
   cells_.assign(schema.column_count(), Cell{});
   cells_[column_index] = version;
   merged_value_.clear();

@@ -12,23 +12,40 @@
 
 namespace nyala::tserver {
 
-// Whether the effect of `row` depends on the existing row.
+// Whether the effect of `row`, which is no group, depends on the existing row.
 inline bool NeedsExistingRow(const schema::Schema& schema, const schema::WriteRow& row) {
   return schema.version_column_index() || row.operation != schema::Operation::kUpsert ||
-         !row.presence.empty();
+         !row.presence.empty() || !row.condition.empty();
+}
+
+// Whether it may depend on that row's cells other than the version.
+inline bool NeedsExistingCells(const schema::WriteRow& row) {
+  return row.operation == schema::Operation::kIncrement || !row.condition.empty() ||
+         (!row.presence.empty() && row.operation != schema::Operation::kDelete);
 }
 
 // Whether it depends on that row's cells, and not only on its existence.
 inline bool NeedsExistingValue(const schema::Schema& schema, const schema::WriteRow& row) {
-  return schema.version_column_index() || row.operation == schema::Operation::kIncrement ||
-         !row.presence.empty();
+  return schema.version_column_index() || !row.presence.empty() || NeedsExistingCells(row);
 }
+
+struct EvaluationOptions {
+  bool has_invalid_values = false;  // Some rows fail schema::ValidateWriteValue().
+  size_t max_bytes = 0;             // Of the output, past which rows are deferred.
+  bool encodes_error_runs = false;
+  bool reports_ignored_rows = false;
+  // The limit on the values that were read for the first row was at least schema::kMaxGroupBytes.
+  // To save memory, that group keeps no former states. The other rows are then deferred, and the
+  // evaluator must not be used again.
+  bool has_read_first_group = false;
+};
 
 struct EvaluatedWrite {
   std::string rows;
   rpc::RowErrorEncoder row_errors{/*encodes_runs=*/false};
   bool has_deferred_rows = false;
-  bool lacks_value = false;  // The rows were deferred because a value was not read.
+  bool lacks_value = false;        // The rows were deferred because a value was not read.
+  bool lacks_first_value = false;  // That already applies to the first row.
 };
 
 // Evaluates consecutive writes, each row seeing the effect of all rows before it.
@@ -45,20 +62,28 @@ class RowEvaluator {
   void SetRowState(std::string_view key, RowState state) { states_.at(key) = std::move(state); }
 
   // `batch` is well-formed and has valid keys, and every key of a row that NeedsExistingRow() is
-  // tracked. Values are validated here if `has_invalid_values`. Defers the rows from the first that
-  // NeedsExistingValue() when that was not read, or when the output already exceeds `max_bytes`.
-  EvaluatedWrite EvaluateBatch(std::string_view batch, bool has_invalid_values, size_t max_bytes,
-                               bool encodes_error_runs);
+  // tracked. Defers the rows from the first that NeedsExistingValue(), or whose group has such a
+  // row, when that value was not read, or when the output already exceeds its limit.
+  EvaluatedWrite EvaluateBatch(std::string_view batch, const EvaluationOptions& options);
 
  private:
-  bool IsValueUnread(std::string_view key) const;
+  enum class ValueState { kUnneeded, kRead, kUnread };
 
-  // Appends the effect of `row` to `write.rows`, or an error to `write.row_errors`.
-  void EvaluateRow(const schema::WriteRow& row, uint32_t row_index, EvaluatedWrite& write);
+  // For a group, the highest among its rows.
+  ValueState GetValueState(const schema::WriteRow& row) const;
 
-  // Applies the rules of the version column at `column_index`. Returns whether they settle the row.
-  bool EvaluateVersion(const schema::WriteRow& row, uint32_t row_index, uint32_t column_index,
-                       RowState& state, EvaluatedWrite& write);
+  // Appends the effects of all rows of `group` to `write.rows`, or of none.
+  void EvaluateGroup(const schema::WriteRow& group, uint32_t row_index, EvaluatedWrite& write);
+
+  // Appends the effect of `row` to `write.rows`, or an error to `write.row_errors`. Returns false
+  // if the row is rejected, which an ignored one is not.
+  bool EvaluateRow(const schema::WriteRow& row, uint32_t row_index, EvaluatedWrite& write);
+
+  // Applies the rules of the version column at `column_index`. If they settle the row, returns what
+  // EvaluateRow() does.
+  std::optional<bool> EvaluateVersion(const schema::WriteRow& row, uint32_t row_index,
+                                      uint32_t column_index, RowState& state,
+                                      EvaluatedWrite& write);
 
   // Computes `merged_value_` from a partial row or an increment. With `names_operands`, the error
   // for an overflow has the values.
@@ -66,6 +91,7 @@ class RowEvaluator {
                         bool names_operands);
 
   schema::SchemaRef schema_;
+  EvaluationOptions options_;  // Of the current batch.
   absl::flat_hash_map<std::string_view, RowState> states_;
   std::vector<schema::Cell> cells_;
   std::vector<int64_t> sums_;

@@ -35,13 +35,33 @@ proto::TabletError MakeEvaluationError(const Runtime& runtime, const absl::Statu
   return MakeOverloadedError(cause.message(), runtime.random.AddJitter(50ms));
 }
 
-TabletCommand MakeCommand(const WriteAttempt& write) {
-  return {TabletCommand::Kind::kWrite, write.identity, write.schema_version, {}, write.rows};
+absl::Status CheckWritable(const schema::Schema& schema, const TaskAttempt& attempt) {
+  if (!attempt.IsReplicated()) {
+    if (!schema.is_read_only()) return absl::OkStatus();
+    return absl::FailedPreconditionError(
+        "the table is read-only: it is a standby, or a promotion has replaced it");
+  }
+  if (schema.is_read_only() && attempt == TaskAttempt::MakeReplicated(schema.version())) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(absl::StrCat("the replicated write is for schema version ",
+                                                    attempt.attempt_number, ", which version ",
+                                                    schema.version(), " has superseded"));
 }
 
-void EncodeCommand(const TabletCommand& command, WriteAttempt& write) {
-  write.payload = command.Encode();
-  write.prepared_command = replication::PrepareCommand(write.payload);
+// Whether `row` is valid, and in the form in which it is logged.
+bool IsLoggedRow(const schema::Schema& schema, const schema::WriteRow& row) {
+  if (!row.presence.empty() || !row.condition.empty()) return false;
+  if (row.operation == schema::Operation::kDelete) return row.value.empty();
+  if (row.operation != schema::Operation::kUpsert || !schema::HasValidLayout(schema, row.value)) {
+    return false;
+  }
+  return schema::IsDeletedValue(schema, row.value) ||
+         schema::ValidateRowValue(schema, row.value).ok();
+}
+
+TabletCommand MakeCommand(const WriteAttempt& write) {
+  return {TabletCommand::Kind::kWrite, write.identity, write.schema_version, {}, write.rows};
 }
 
 }  // namespace
@@ -51,7 +71,8 @@ void WritePipeline::PrepareWrite(WriteAttempt& attempt) const {
   TableMetadata::KeyScratch scratch(tablet_.schema());
   ValidateRows(attempt, scratch);
   if (attempt.batch_status.ok() && !attempt.needs_existing_rows && !attempt.has_invalid_values) {
-    EncodeCommand(MakeCommand(attempt), attempt);
+    attempt.payload = MakeCommand(attempt).Encode();
+    attempt.prepared_command = replication::PrepareCommand(attempt.payload);
   }
 }
 
@@ -116,49 +137,29 @@ bool WritePipeline::TryReserveEvaluation(const Write& write) {
   return false;
 }
 
-absl::StatusOr<TabletCommand> WritePipeline::MakeAlterationCommand(
-    const TabletChange& change) const {
-  if (std::holds_alternative<Seal>(change)) return TabletCommand{TabletCommand::Kind::kSeal};
-  if (const auto* drop = std::get_if<DropRecord>(&change)) {
-    return TabletCommand{.kind = TabletCommand::Kind::kRecordDrop,
-                         .dropped_tablet_id = drop->dropped_tablet_id};
-  }
-  const auto& schema_change = std::get<SchemaChange>(change);
-  TabletCommand command{TabletCommand::Kind::kPatchSchema};
-  NYALA_ASSIGN_OR_RETURN(command.body, tablet_.table().EncodePatch(schema_change.schema));
-  // The masters accept a new retention only at the feature level that has this kind.
-  const std::chrono::milliseconds retention(schema_change.history_retention_ms);
-  if (retention != 0ms && retention != tablet_.table().GetHistoryRetention()) {
-    command.kind = TabletCommand::Kind::kPatchTable;
-    command.history_retention_ms = schema_change.history_retention_ms;
-  }
-  return command;
-}
-
 void WritePipeline::ProcessAlteration() {
   Alteration& alteration = alterations_.front();
-  const auto* schema_change = std::get_if<SchemaChange>(&alteration.change);
-  std::optional<proto::TabletError> error;
-  // A seal supersedes every schema.
-  if (!tablet_.is_sealed() &&
-      (schema_change == nullptr || schema_change->schema->version() > tablet_.schema().version())) {
-    const absl::StatusOr<TabletCommand> command = MakeAlterationCommand(alteration.change);
-    if (command.ok()) {
-      if (const auto proposal = tablet_.replica().Propose(command->Encode()); proposal.ok()) {
-        alteration.index = proposal->index;
-        return;
-      }
+  ChangePlan plan = PlanChange(tablet_, alteration.change);
+  if (!plan.command.empty()) {
+    if (const auto proposal = tablet_.replica().Propose(std::move(plan.command)); proposal.ok()) {
+      alteration.index = proposal->index;
+      return;
     }
-    error = command.ok() ? tablet_.replica().MakeNotLeaderError()
-                         : MakeInvalidRequestError(command.status());
+    plan.error = tablet_.replica().MakeNotLeaderError();
   }
-  alteration.on_done(std::move(error));
+  alteration.on_done(std::move(plan.error));
   alterations_.pop_front();
+}
+
+bool WritePipeline::HasProposedSplit() const {
+  return !alterations_.empty() && alterations_.front().index != 0 &&
+         std::holds_alternative<Split>(alterations_.front().change);
 }
 
 // The duplicate check comes first, because the errors after it promise that no attempt of the write
 // was or will be applied. They can: a ready leader has applied every entry of earlier terms, and
-// the schema version and the seal that it checks are committed and never go back.
+// the schema version and the lifecycle that it checks are committed and never go back. No write
+// follows a split, so any replica that has applied one knows as much.
 bool WritePipeline::ResolveWithoutExecuting(Write& write) {
   ServerContext& context = tablet_.context();
   const WriteIdentity& identity = write.identity;
@@ -219,16 +220,38 @@ bool WritePipeline::ResolveWithoutExecuting(Write& write) {
     RefuseFirstWrite(MakeStallError(context.runtime));
     return true;
   }
+  if (!std::exchange(write.is_admitted_by_store, true)) {
+    // A write that waited here would hold the server's budget of bytes in flight.
+    if (const Duration delay = tablet_.store().AdmitWrite(write.rows.size()); delay > 0s) {
+      context.runtime.metrics.CountEvent("writes_paced_total");
+      RefuseFirstWrite(MakeOverloadedError("the tablet's compactions are behind its writes",
+                                           delay + context.runtime.random.AddJitter(10ms)));
+      return true;
+    }
+  }
   ValidateRows(write, tablet_.loop_key_scratch());
-  if (write.batch_status.ok()) return false;
-  RefuseFirstWrite(MakeInvalidRequestError(write.batch_status));
-  return true;
+  if (!write.batch_status.ok()) {
+    RefuseFirstWrite(MakeInvalidRequestError(write.batch_status));
+    return true;
+  }
+  // A client sends these only once the masters have the level, so the server is about to reach it.
+  if (write.has_conditions_or_groups && context.host->GetFeatureLevel() < kRelease05FeatureLevel) {
+    RefuseFirstWrite(MakeOverloadedError(
+        absl::StrCat("the server has not reached feature level ", kRelease05FeatureLevel,
+                     ", which conditional and atomic writes need"),
+        context.runtime.random.AddJitter(100ms)));
+    return true;
+  }
+  return false;
 }
 
 // A proposal may never commit, so only a record makes the refusal final.
 std::optional<proto::TabletError> WritePipeline::CheckTaskAttempt(
     const TaskAttempt& attempt) const {
-  if (attempt.job_id == 0) return std::nullopt;
+  if (const absl::Status status = CheckWritable(tablet_.schema(), attempt); !status.ok()) {
+    return MakeInvalidRequestError(status);
+  }
+  if (attempt.job_id == 0 || attempt.IsReplicated()) return std::nullopt;
   const Runtime& runtime = tablet_.context().runtime;
   if (tablet_.attempt_records().IsSuperseded(attempt)) {
     runtime.metrics.CountEvent("superseded_writes_total");
@@ -264,19 +287,47 @@ void WritePipeline::ValidateRows(WriteAttempt& write, TableMetadata::KeyScratch&
     return;
   }
   const schema::Schema& schema = tablet_.schema();
+  const auto inspect_row = [&](const schema::WriteRow& row) {
+    write.needs_existing_rows |= NeedsExistingRow(schema, row);
+    write.needs_existing_values |= NeedsExistingValue(schema, row);
+    write.needs_existing_cells |= NeedsExistingCells(row);
+    write.has_invalid_values |= !schema::ValidateWriteValue(schema, row).ok();
+    write.has_conditions_or_groups |= !row.condition.empty();
+  };
   schema::WriteBatchReader reader(schema, write.rows);
   schema::WriteRow row;
   for (size_t row_index = 0; reader.ReadRow(row); ++row_index) {
-    if (const absl::Status status = tablet_.ValidateKey(row.key, scratch); !status.ok()) {
+    absl::Status status = tablet_.ValidateKey(row.key, scratch);
+    if (status.ok() && write.task_attempt.IsReplicated()) {
+      if (IsLoggedRow(schema, row)) continue;
+      status = absl::InvalidArgumentError("a replicated row must be a full upsert or a delete");
+    }
+    if (status.ok() && row.IsGroup()) status = ValidateGroup(row, scratch);
+    if (!status.ok()) {
       write.batch_status =
           absl::InvalidArgumentError(absl::StrCat("row ", row_index, ": ", status.message()));
       return;
     }
-    write.needs_existing_rows |= NeedsExistingRow(tablet_.schema(), row);
-    write.needs_existing_values |= NeedsExistingValue(tablet_.schema(), row);
-    write.has_invalid_values |= !schema::ValidateWriteValue(schema, row).ok();
+    if (row.IsGroup()) {
+      write.needs_existing_rows = true;  // Only an evaluation removes the group's header.
+      write.has_conditions_or_groups = true;
+      schema::VisitWriteRows(schema, row.value, inspect_row);
+    } else {
+      inspect_row(row);
+    }
   }
   if (!reader.ok()) write.batch_status = absl::InvalidArgumentError("malformed write batch");
+}
+
+absl::Status WritePipeline::ValidateGroup(const schema::WriteRow& group,
+                                          TableMetadata::KeyScratch& scratch) const {
+  absl::Status status;
+  if (!schema::VisitWriteRows(tablet_.schema(), group.encoded, [&](const schema::WriteRow& row) {
+        status.Update(tablet_.ValidateKey(row.key, scratch));
+      })) {
+    return absl::InvalidArgumentError("malformed atomic group");
+  }
+  return status.ok() ? schema::ValidateGroup(tablet_.schema(), group) : status;
 }
 
 // Covers as much of the queue as one iteration may, so that writes which piled up behind one read
@@ -303,6 +354,12 @@ void WritePipeline::StartEvaluation() {
       .byte_count =
           std::max(std::min(total_share_bytes, tablet_.context().options.max_merged_bytes),
                    queue_.front().max_merged_bytes)};
+  // All writes of the evaluation share the rows that it reads.
+  limits.reads_only_version = std::ranges::none_of(readers, &Write::needs_existing_cells);
+  if (queue_.front().reads_first_group) {
+    limits.byte_count = std::max<uint64_t>(limits.byte_count, schema::kMaxGroupBytes);
+    evaluation_->group_bytes = tablet_.context().merge_budget.ReserveBytes(schema::kMaxGroupBytes);
+  }
   // The first value that the first write needs is read whatever its size, so it makes progress.
   evaluation_->remaining_value_bytes = static_cast<int64_t>(limits.byte_count);
   for (const Write* write : readers) {
@@ -313,38 +370,40 @@ void WritePipeline::StartEvaluation() {
   if (evaluation_->unknown_keys.empty()) return;
   evaluation_->is_reading = true;
   tablet_.context().row_reader.LookUpRows(
-      tablet_.store().CreateLookupView(), std::move(evaluation_->unknown_keys), limits,
+      {tablet_.table().table_id(), /*is_for_writes=*/true}, tablet_.store().CreateLookupView(),
+      std::move(evaluation_->unknown_keys), limits,
       [this, evaluation = std::weak_ptr(evaluation_)](const std::vector<std::string>& keys,
                                                       absl::StatusOr<RowReader::Values> values) {
         if (!evaluation.expired()) OnRowsRead(keys, std::move(values));
       },
-      limits.key_count > 0 ? std::optional(tablet_.context().merge_budget) : std::nullopt);
+      limits.key_count > 0 && !evaluation_->group_bytes
+          ? std::optional(tablet_.context().merge_budget)
+          : std::nullopt);
 }
 
 // Tracks either the rows that need existing values, or those that need only existence.
 void WritePipeline::TrackKeys(const Write& write, bool reads_values) {
-  schema::WriteBatchReader reader(tablet_.schema(), write.rows);
-  for (schema::WriteRow row; reader.ReadRow(row);) {
+  schema::VisitWriteRows(tablet_.schema(), write.rows, [&](const schema::WriteRow& row) {
     if (!NeedsExistingRow(tablet_.schema(), row) ||
         NeedsExistingValue(tablet_.schema(), row) != reads_values)
-      continue;
+      return;
     RowEvaluator::RowState* state = evaluation_->evaluator.TrackKey(row.key);
-    if (state == nullptr) continue;
+    if (state == nullptr) return;
     std::string value;
     const bool reads_value = reads_values && evaluation_->remaining_value_bytes >= 0;
     if (const auto proposed = proposed_rows_.find(row.key); proposed != proposed_rows_.end()) {
-      if (!proposed->second) continue;
+      if (!proposed->second) return;
       if (reads_value) value = *proposed->second;
     } else {
       const storage::RowPresence presence =
           tablet_.store().LookUpInMemory(row.key, reads_value ? &value : nullptr);
       if (presence == storage::RowPresence::kUnknown)
         evaluation_->unknown_keys.emplace_back(row.key);
-      if (presence != storage::RowPresence::kPresent) continue;
+      if (presence != storage::RowPresence::kPresent) return;
     }
     evaluation_->remaining_value_bytes -= std::ssize(value);
     *state = std::move(value);
-  }
+  });
 }
 
 void WritePipeline::OnRowsRead(const std::vector<std::string>& keys,
@@ -395,16 +454,27 @@ void WritePipeline::UnindexProposedRows(const Write& write) {
 void WritePipeline::ProposeFirstWrite() {
   Write& write = queue_.front();
   TabletCommand command = MakeCommand(write);
-  const bool has_fencing_formats =
-      tablet_.context().host->GetFeatureLevel() >= kFencingFeatureLevel;
+  const FeatureLevel level = tablet_.context().host->GetFeatureLevel();
+  const bool has_fencing_formats = level >= kFencingFeatureLevel;
   EvaluatedWrite evaluated;
   std::string row_errors;
   if (evaluation_) {
-    evaluated = evaluation_->evaluator.EvaluateBatch(write.rows, write.has_invalid_values,
-                                                     write.rows.size() + write.max_merged_bytes,
-                                                     has_fencing_formats);
+    evaluated = evaluation_->evaluator.EvaluateBatch(
+        write.rows, {.has_invalid_values = write.has_invalid_values,
+                     .max_bytes = write.rows.size() + write.max_merged_bytes,
+                     .encodes_error_runs = has_fencing_formats,
+                     .reports_ignored_rows =
+                         write.call->accepts_ignored_rows() && level >= kRelease05FeatureLevel,
+                     .has_read_first_group = write.reads_first_group});
     // Earlier writes have used up the limit on values, so a new evaluation starts with this one.
     if (evaluated.lacks_value && !write.starts_evaluation) return evaluation_.reset();
+    // Only a group needs several values to make progress.
+    if (evaluated.lacks_first_value) {
+      tablet_.context().runtime.metrics.CountEvent("write_evaluations_repeated_total");
+      write.reads_first_group = true;
+      write.starts_evaluation = false;  // It must pass the check of the budget again.
+      return evaluation_.reset();
+    }
     if (evaluated.has_deferred_rows) {
       tablet_.context().runtime.metrics.CountEvent("writes_with_deferred_rows_total");
     }
@@ -419,11 +489,16 @@ void WritePipeline::ProposeFirstWrite() {
   }
   const bool is_changed =
       evaluation_ && (!command.row_errors.empty() || command.body != write.rows);
-  if (write.task_attempt.job_id != 0 && has_fencing_formats &&
+  if (write.reads_first_group) evaluation_.reset();  // Frees its values before the rows are copied.
+  if (write.task_attempt.job_id != 0 && !write.task_attempt.IsReplicated() && has_fencing_formats &&
       tablet_.attempt_records().NeedsRecord(write.task_attempt)) {
     command.task_attempt = write.task_attempt;
   }
-  if (write.payload.empty() || is_changed || command.task_attempt) EncodeCommand(command, write);
+  if (write.payload.empty() || is_changed || command.task_attempt) {
+    write.payload = command.Encode();
+    std::string().swap(evaluated.rows);  // Likewise. Only the size of `command.body` is used below.
+    write.prepared_command = replication::PrepareCommand(write.payload);
+  }
   write.logged_rows = write.payload.view().substr(write.payload.size() - command.body.size());
   const absl::StatusOr<replication::Proposal> proposal =
       tablet_.replica().ProposePrepared(std::move(write.prepared_command));

@@ -5,7 +5,6 @@
 #include <memory>
 #include <optional>
 #include <string_view>
-#include <variant>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -15,7 +14,9 @@
 #include "base/units.h"
 #include "replication/command_compression.h"
 #include "replication/state_machine.h"
+#include "storage/pod_buffer.h"
 #include "tserver/table_metadata.h"
+#include "tserver/tablet_change.h"
 #include "tserver/tablet_command.h"
 #include "tserver/write/merge_budget.h"
 #include "tserver/write/row_evaluator.h"
@@ -42,7 +43,9 @@ struct WriteAttempt {
   bool is_validated = false;
   bool needs_existing_rows = false;
   bool needs_existing_values = false;
+  bool needs_existing_cells = false;
   bool has_invalid_values = false;
+  bool has_conditions_or_groups = false;
   absl::Status batch_status;
 
   // The encoded command. Until it is proposed, both are empty or hold `rows` with no row errors.
@@ -50,22 +53,13 @@ struct WriteAttempt {
   replication::PreparedCommand prepared_command;
 };
 
-struct SchemaChange {
-  schema::SchemaRef schema;
-  uint64_t history_retention_ms = 0;  // 0 keeps the tablet's.
-};
-struct Seal {};
-struct DropRecord {
-  TabletId dropped_tablet_id;  // Another tablet of the table.
-};
-using TabletChange = std::variant<SchemaChange, Seal, DropRecord>;
-
 // Proposes writes in arrival order. A write is evaluated against the state that the log will have
 // when it is applied: the unapplied proposals, then the memtables, then the segments. Nothing is
 // proposed while segments are being read, or while an alteration is unapplied, so that state and
 // its schema hold still in between.
 //
-// Used only while the replica is a ready leader, and allocates nothing while it is idle.
+// Used only while the replica is a ready leader or has applied a split, and allocates nothing while
+// it is idle.
 class WritePipeline {
  public:
   using AlterationCallback = absl::AnyInvocable<void(std::optional<proto::TabletError>)>;
@@ -96,16 +90,25 @@ class WritePipeline {
   // Answers everything in progress with `error`.
   void Abort(const proto::TabletError& error);
 
+  // Starts to load what the next OnApplied() accesses into the processor's cache.
+  void PrefetchFirstProposal() const {
+    if (!proposals_.empty()) storage::PrefetchBytes(&proposals_.front(), sizeof(Write));
+  }
+
+  bool HasProposedSplit() const;
+  bool HasAlterations() const { return !alterations_.empty(); }
   bool IsIdle() const { return queue_.empty() && proposals_.empty() && alterations_.empty(); }
 
  private:
   struct Write : WriteAttempt {
     bool has_tracked_keys = false;   // In `evaluator_`.
     bool starts_evaluation = false;  // Its values are read before those of other writes.
+    bool reads_first_group = false;  // Its share was too small for the group at its start.
 
     // Set when it is proposed. A repeated attempt has the index of the first, and no payload.
     LogIndex index = 0;
     std::string_view logged_rows;
+    bool is_admitted_by_store = false;
     bool is_indexed = false;  // In `proposed_rows_`.
     MergeBudget::Reservation merged_bytes = {};
     // Set by ReleaseStalledCalls(), which clears `call` and `rows`.
@@ -127,6 +130,7 @@ class WritePipeline {
     std::vector<std::string> unknown_keys;  // Those that only the segments can resolve.
     int64_t remaining_value_bytes = 0;      // Values are read from memory until this is negative.
     bool is_reading = false;
+    MergeBudget::Reservation group_bytes;  // For a read beyond the first write's share.
   };
 
   void ProcessQueue();
@@ -134,7 +138,6 @@ class WritePipeline {
   // Returns false if the evaluation of `write` must wait, and then arranges to resume.
   bool TryReserveEvaluation(const Write& write);
   void ProcessAlteration();
-  absl::StatusOr<TabletCommand> MakeAlterationCommand(const TabletChange& change) const;
 
   // Answers, or attaches to its earlier attempt, a write at the head of the queue that must not be
   // executed. Returns whether it did.
@@ -144,6 +147,8 @@ class WritePipeline {
   void MoveFirstWriteToProposals(std::list<Write>::iterator position);
 
   void ValidateRows(WriteAttempt& write, TableMetadata::KeyScratch& scratch) const;
+  absl::Status ValidateGroup(const schema::WriteRow& group,
+                             TableMetadata::KeyScratch& scratch) const;
   void StartEvaluation();
   void TrackKeys(const Write& write, bool reads_values);
   void OnRowsRead(const std::vector<std::string>& keys, absl::StatusOr<RowReader::Values> values);

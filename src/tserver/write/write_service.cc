@@ -45,9 +45,30 @@ WriteService::WriteService(ServerContext& context, rpc::RpcServer& rpc_server)
       stall_timer_(context.runtime.executor),
       request_counter_(context.runtime.metrics.GetMetric("write_requests_total")) {
   rpc_server.RegisterMethod<proto::WriteRequest>(
-      proto::METHOD_WRITE, [this](const proto::WriteRequest& request, rpc::ServerCallPtr call) {
-        HandleWrite(request, std::move(call));
+      proto::METHOD_WRITE, [this](proto::WriteRequest request, rpc::ServerCallPtr call) {
+        if (DecodeTaskAttempt(request.task_attempt()).IsReplicated()) {
+          return call->RespondWithError(
+              absl::InvalidArgumentError("a replicated write needs METHOD_WRITE_REPLICATED"));
+        }
+        ScheduleWrite(std::move(request), std::move(call));
       });
+  // The method decides the required role, which a relay checks too.
+  rpc_server.RegisterMethod<proto::WriteRequest>(
+      proto::METHOD_WRITE_REPLICATED, [this](proto::WriteRequest request, rpc::ServerCallPtr call) {
+        ScheduleWrite(std::move(request), std::move(call));
+      });
+}
+
+void WriteService::ScheduleWrite(proto::WriteRequest request, rpc::ServerCallPtr call) {
+  replication::RoundScheduler& rounds = context_.host->GetRoundScheduler();
+  if (!rounds.RecordWrite({.tablet_count = static_cast<uint64_t>(request.writes_size()),
+                           .byte_count = call->attachment().size(),
+                           .is_deferrable = request.is_deferrable()})) {
+    return HandleWrite(request, std::move(call));
+  }
+  rounds.RunInNextRound([this, request = std::move(request), call = std::move(call)]() mutable {
+    HandleWrite(request, std::move(call));
+  });
 }
 
 void WriteService::HandleWrite(const proto::WriteRequest& request, rpc::ServerCallPtr rpc_call) {
@@ -57,7 +78,8 @@ void WriteService::HandleWrite(const proto::WriteRequest& request, rpc::ServerCa
   if (const absl::Status status = ValidateRequest(request, attachment.size()); !status.ok()) {
     return rpc_call->RespondWithError(status);
   }
-  const auto call = std::make_shared<WriteCall>(context_, std::move(rpc_call), request);
+  const auto call =
+      std::make_shared<WriteCall>(context_, std::move(rpc_call), request, active_writers_);
   if (request.writes().empty()) return AdoptWatermark(request);
   std::vector<TabletWrite> writes;
   writes.reserve(request.writes_size());
@@ -189,7 +211,9 @@ void WriteService::PrefetchTablets(std::span<const TabletWrite> writes) const {
   for (Tablet* tablet : tablets) {
     tablet->replica().PrefetchState();
     tablet->retry_records().PrefetchRecord(writes.front().attempt.identity.writer_id);
+    storage::PrefetchBytes(&tablet->store(), storage::TabletStore::kPrefetchedBytes);
   }
+  for (Tablet* tablet : tablets) tablet->replica().PrefetchGroup();
 }
 
 void WriteService::SubmitWrites(std::vector<TabletWrite>& writes, ServerId suspect_server_id) {

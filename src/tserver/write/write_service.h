@@ -28,6 +28,7 @@ class WriteService {
     WriteAttempt attempt;
   };
 
+  void ScheduleWrite(proto::WriteRequest request, rpc::ServerCallPtr call);
   void HandleWrite(const proto::WriteRequest& request, rpc::ServerCallPtr rpc_call);
   void AdoptWatermark(const proto::WriteRequest& request);
 
@@ -46,6 +47,7 @@ class WriteService {
 
   ServerContext& context_;
   WriteAdmission admission_;
+  const std::shared_ptr<ActiveWriters> active_writers_ = std::make_shared<ActiveWriters>();
   Timer stall_timer_;
   Metric& request_counter_;
 };

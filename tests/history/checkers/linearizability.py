@@ -1,4 +1,4 @@
-"""Splits the history of "registers" by key, and has Porcupine check each part."""
+"""Splits the histories of "registers" and "groups" by key, and has Porcupine check each part."""
 
 import bisect
 import json
@@ -28,6 +28,7 @@ def split_by_key(history: History) -> dict[int, list[dict]]:
         for index, row in enumerate(write["rows"]):
             key_operations = operations[row["key"]]
             operation = {"kind": write["operation"], "start": write["start"], "values": row}
+            operation["expected"] = write.get("expected")
             if write["outcome"] == "ok":
                 result = rejections.get(index, "applied")
                 key_operations.append(operation | {"end": write["end"], "result": result})
@@ -49,9 +50,29 @@ def split_by_key(history: History) -> dict[int, list[dict]]:
     return operations
 
 
+def split_by_group(history: History) -> dict[int, list[dict]]:
+    operations = defaultdict(list)
+    for event in history.select_events("group_write") + history.select_events("group_read"):
+        if event["outcome"] == "unavailable":
+            continue
+        is_unknown = event["outcome"] == "unknown"
+        rejections = dict(event.get("rejections", []))
+        steps = [
+            step | {"result": "unknown" if is_unknown else rejections.get(index, "applied")}
+            for index, step in enumerate(event["steps"])
+        ]
+        interval = {"start": event["start"], "end": END_OF_TIME if is_unknown else event["end"]}
+        operations[event["key"]].append({"kind": "group", "steps": steps} | interval)
+    return operations
+
+
 def check_linearizability(history: History, timeout: str = "120s"):
     """A key whose search exceeds `timeout` is a violation."""
-    operations = split_by_key(history)
+    yield from search_orders("registers", split_by_key(history), timeout)
+    yield from search_orders("groups", split_by_group(history), timeout)
+
+
+def search_orders(table_name: str, operations: dict[int, list[dict]], timeout: str):
     lines = [json.dumps({"key": key, "operations": each}) for key, each in operations.items()]
     executable = os.environ.get("NYALA_LINEARIZABILITY_CHECKER")
     output = subprocess.run(
@@ -65,4 +86,4 @@ def check_linearizability(history: History, timeout: str = "120s"):
     results = {each["key"]: each for each in map(json.loads, output.splitlines())}
     for key in operations:
         if results[key]["result"] != "Ok":
-            yield f"registers key {key}: {results[key]['message']}"
+            yield f"{table_name} key {key}: {results[key]['message']}"

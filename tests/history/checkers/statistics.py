@@ -7,7 +7,8 @@ from history.recording import History
 
 CALL_EVENT_TYPES = [
     *("write", "get", "scan", "bulk_write", "ddl", "ddl_write", "ddl_scan"),
-    *("typed_write", "typed_read", "typed_alter", "creation"),
+    *("typed_write", "typed_read", "typed_alter", "creation", "split"),
+    *("group_write", "group_read"),
 ]
 
 
@@ -17,6 +18,10 @@ def compute_statistics(history: History) -> dict:
         counts.update(f"{event_type}_{e['outcome']}" for e in history.select_events(event_type))
     writes = history.select_events("write")
     counts["write_retried"] = sum(write["retry_count"] > 0 for write in writes)
+    for write in writes + history.select_events("group_write"):
+        if write["outcome"] == "ok" and ("expected" in write or "steps" in write):
+            kind = "group" if "steps" in write else "condition"
+            counts[f"{kind}_{'rejected' if write['rejections'] else 'applied'}"] += 1
     scans = history.select_events("scan", outcome="ok")
     counts["scan_at_timestamp"] = sum(scan["requested_timestamp"] is not None for scan in scans)
     counts["aggregate"] = len(history.select_events("aggregate"))

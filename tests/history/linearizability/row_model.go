@@ -23,10 +23,23 @@ type rowOperation struct {
 	Result string `json:"result,omitempty"`
 	// For a read: the cells, or nil if there was no row.
 	State *[3]any `json:"state,omitempty"`
+	// For a conditional write.
+	Expected map[string]any `json:"expected,omitempty"`
+	// The kind "group" has steps on the rows of one atomic key prefix, which Item tells apart.
+	Steps []rowOperation `json:"steps,omitempty"`
+	Item  int            `json:"item,omitempty"`
 }
+
+// groupState has the rows of one key by Item. A table without atomic key columns uses only the first.
+type groupState [4]rowState
 
 // applyWrite returns the result that the write must have in state, and the next state.
 func applyWrite(state rowState, write *rowOperation) (string, rowState) {
+	for index, name := range columnNames {
+		if value, isGiven := write.Expected[name]; isGiven && value != state.cells[index] {
+			return "CONDITION_FAILED", state
+		}
+	}
 	switch {
 	case write.Kind == "insert" && state.exists:
 		return "KEY_EXISTS", state
@@ -50,16 +63,37 @@ func applyWrite(state rowState, write *rowOperation) (string, rowState) {
 	return "applied", state
 }
 
+// stepRow applies the steps of an operation at one instant. A rejected one undoes all of them.
 func stepRow(previous, input, _ any) (bool, any) {
-	state, operation := previous.(rowState), input.(*rowOperation)
-	if operation.Kind == "read" {
-		if operation.State == nil {
-			return !state.exists, state
-		}
-		return state == rowState{exists: true, cells: *operation.State}, state
+	state, operation := previous.(groupState), input.(*rowOperation)
+	steps := operation.Steps
+	if operation.Kind != "group" {
+		steps = []rowOperation{*operation}
 	}
-	result, nextState := applyWrite(state, operation)
-	return operation.Result == result || operation.Result == "unknown", nextState
+	for index := range steps {
+		step := &steps[index]
+		if step.Kind == "read" {
+			readState := rowState{}
+			if step.State != nil {
+				readState = rowState{exists: true, cells: *step.State}
+			}
+			if state[step.Item] != readState {
+				return false, previous
+			}
+			continue
+		}
+		var result string
+		result, state[step.Item] = applyWrite(state[step.Item], step)
+		if result != "applied" {
+			return step.Result == result || step.Result == "unknown", previous
+		}
+	}
+	for _, step := range steps {
+		if step.Kind != "read" && step.Result != "applied" && step.Result != "unknown" {
+			return false, previous
+		}
+	}
+	return true, state
 }
 
-var rowModel = porcupine.Model{Init: func() any { return rowState{} }, Step: stepRow}
+var rowModel = porcupine.Model{Init: func() any { return groupState{} }, Step: stepRow}

@@ -101,13 +101,18 @@ class RecordedTable:
         self.table = context.open_table(name)
         self._recorder = context.recorder
 
-    def write_rows(self, operation: str, rows: list, timeout: float, should_retry=True) -> dict:
+    def write_rows(
+        self, operation: str, rows: list, timeout: float, should_retry=True, **options
+    ) -> dict:
         start = read_clock()
-        send = functools.partial(getattr(self.table, operation), expand_rows(rows), timeout=timeout)
-        return self.finish_write(start, operation, rows, send, should_retry)
+        write = getattr(self.table, operation)
+        send = functools.partial(write, expand_rows(rows), timeout=timeout, **options)
+        return self.finish_write(start, operation, rows, send, should_retry, **options)
 
-    def finish_write(self, start, operation, rows, get_result, should_retry=True) -> dict:
-        fields = resolve_write(get_result, should_retry)
+    def finish_write(
+        self, start, operation, rows, get_result, should_retry=True, **options
+    ) -> dict:
+        fields = resolve_write(get_result, should_retry) | options
         return self._recorder.record_event(
             "write", start, table=self.name, operation=operation, rows=rows, **fields
         )

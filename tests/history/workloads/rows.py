@@ -12,6 +12,7 @@ import pyarrow as pa
 import nyala
 from history.large_text import expand_rows, make_token
 from history.recording import read_clock
+from history.row_model import COLUMN_NAMES
 from history.workloads.context import (
     KEYS_PER_GENERATION,
     Context,
@@ -29,19 +30,14 @@ LARGE_TEXT_WEIGHTS = {20_000: 6, 200_000: 3, 2_000_000: 1}
 # A long lead moves the servers' clocks, which makes the short leads past times for a while.
 MAX_SCAN_LEAD_NANOSECONDS_WEIGHTS = {300_000_000: 49, 12 * 10**9: 1}
 OPERATION_WEIGHTS = {"insert": 2, "upsert": 3, "update": 3, "increment": 5, "delete": 1}
+SCHEMA = pa.schema(
+    [("key", pa.int64()), ("number", pa.int64()), ("text", pa.string()), ("counter", pa.int64())]
+)
 
 
 def create_tables(client, table_prefix: str, layout: dict) -> None:
-    schema = pa.schema(
-        [
-            ("key", pa.int64()),
-            ("number", pa.int64()),
-            ("text", pa.string()),
-            ("counter", pa.int64()),
-        ]
-    )
     for name in TABLE_NAMES:
-        client.create_table(table_prefix + name, schema, ["key"], defaults={"counter": 0}, **layout)
+        client.create_table(table_prefix + name, SCHEMA, ["key"], defaults={"counter": 0}, **layout)
 
 
 def generate_write(random, keys: list[int]) -> tuple[str, list[dict]]:
@@ -79,12 +75,23 @@ def get_key_range(generation: int) -> list[int]:
     return [generation * KEYS_PER_GENERATION, (generation + 1) * KEYS_PER_GENERATION]
 
 
+def write_conditionally(table: RecordedTable, random, keys: list[int], state: list | None) -> None:
+    """Expects one cell of `state`, which was read from the first of `keys`, in all of them."""
+    operation, rows = generate_write(random, keys)
+    index = random.randrange(len(COLUMN_NAMES))
+    expected = {COLUMN_NAMES[index]: state and state[index]}
+    operation = "upsert" if operation == "insert" else operation
+    table.write_rows(operation, rows, choose_timeout(random), expected=expected)
+
+
 def run_register_workload(context: Context, random) -> None:
     table = RecordedTable(context, "registers")
     while context.wait_for_next_call(random):
         keys = choose_shared_keys(context, random)
         if random.random() < 0.5:
-            table.get_rows(keys, choose_timeout(random))
+            get = table.get_rows(keys, choose_timeout(random))
+            if get["outcome"] == "ok" and random.random() < 0.3:
+                write_conditionally(table, random, keys, get["states"][0])
         else:
             should_retry = random.random() < 0.97
             table.write_rows(*generate_write(random, keys), choose_timeout(random), should_retry)

@@ -33,8 +33,19 @@ bool ExplainsRead(const KeyState& state, const KeyOperation& read) {
   return true;
 }
 
-Outcome GetWriteOutcome(const KeyState& state, Kind kind) {
+std::optional<int64_t> GetCell(const KeyState& state, ValueColumn column) {
+  if (!state.row) return std::nullopt;
+  const bool has_default =
+      column == kExtraColumn && state.row_extra_generation != state.extra_generation;
+  return has_default ? state.extra_generation : (*state.row)[column];
+}
+
+Outcome GetWriteOutcome(const KeyState& state, const KeyOperation& write) {
   if (!state.has_range) return Outcome::kNoRange;
+  if (write.condition && GetCell(state, write.condition->column) != write.condition->cell) {
+    return Outcome::kConditionFailed;
+  }
+  const Kind kind = write.kind;
   if (kind == Kind::kUpsert) return Outcome::kSuccess;
   if (kind == Kind::kInsert) return state.row ? Outcome::kKeyExists : Outcome::kSuccess;
   return state.row ? Outcome::kSuccess : Outcome::kKeyNotFound;
@@ -46,7 +57,11 @@ void RemoveRow(KeyState& state) {
 }
 
 bool ApplyWrite(KeyState& state, const KeyOperation& write) {
-  if (write.outcome != GetWriteOutcome(state, write.kind)) return false;
+  if (write.outcome != GetWriteOutcome(state, write)) return false;
+  if (write.condition && write.condition->column == kExtraColumn && state.has_range &&
+      state.extra_generation == 0) {
+    return false;
+  }
   if (write.outcome != Outcome::kSuccess) return true;
   if (write.kind == Kind::kDelete) {
     RemoveRow(state);
@@ -75,7 +90,7 @@ std::string KeyState::Format() const {
 }
 
 bool KeyOperation::Apply(KeyState& state) const {
-  if (kind == Kind::kGet || kind == Kind::kScan) return ExplainsRead(state, *this);
+  if (IsRead()) return ExplainsRead(state, *this);
   if (kind != Kind::kAlter) return ApplyWrite(state, *this);
   state.extra_generation = extra_generation;
   state.has_range = has_range;
@@ -87,10 +102,14 @@ std::string KeyOperation::Format() const {
   static constexpr std::array kKindNames = {"insert",    "upsert", "update", "delete",
                                             "increment", "get",    "scan",   "alter"};
   static constexpr std::array kOutcomeNames = {"", " -> key exists", " -> key not found",
-                                               " -> no range"};
+                                               " -> no range", " -> condition failed"};
   std::string text = absl::StrCat(kKindNames[static_cast<size_t>(kind)], " ",
                                   columns.any() ? FormatCells(cells, columns) : "",
                                   kOutcomeNames[static_cast<size_t>(outcome)]);
+  if (condition) {
+    absl::StrAppend(&text, " if ", kValueColumnNames[condition->column], "=",
+                    condition->cell ? absl::StrCat(*condition->cell) : "null");
+  }
   if (filter) {
     absl::StrAppend(&text, " where ", kValueColumnNames[filter->column], ">=", filter->bound);
   }

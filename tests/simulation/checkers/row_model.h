@@ -48,13 +48,18 @@ struct RowFilter {
   int64_t bound = 0;
 };
 
+// `column` equals `cell`. A missing row is null in every column.
+struct RowCondition {
+  ValueColumn column = kTagColumn;
+  std::optional<int64_t> cell;
+};
+
 struct KeyOperation {
   enum class Kind { kInsert, kUpsert, kUpdate, kDelete, kIncrement, kGet, kScan, kAlter };
-  enum class Outcome { kSuccess, kKeyExists, kKeyNotFound, kNoRange };
+  enum class Outcome { kSuccess, kKeyExists, kKeyNotFound, kNoRange, kConditionFailed };
 
-  bool IsReadOnly() const {
-    return kind == Kind::kGet || kind == Kind::kScan || outcome != Outcome::kSuccess;
-  }
+  bool IsRead() const { return kind == Kind::kGet || kind == Kind::kScan; }
+  bool IsReadOnly() const { return IsRead() || outcome != Outcome::kSuccess; }
   bool Apply(KeyState& state) const;
   std::string Format() const;
 
@@ -65,8 +70,9 @@ struct KeyOperation {
   RowCells cells;
   // Of a read: that of its result's schema. Of an alteration: the new one.
   int64_t extra_generation = 0;
-  std::optional<RowFilter> filter;  // kScan only.
-  bool has_range = true;            // kAlter only: whether a range covers the key afterwards.
+  std::optional<RowFilter> filter;        // kScan only.
+  bool has_range = true;                  // kAlter only: whether a range covers the key afterwards.
+  std::optional<RowCondition> condition;  // Writes only.
 };
 
 }  // namespace nyala::simulation

@@ -16,10 +16,8 @@ void SettleObservedWrites(std::vector<KeyOperation>& operations) {
       }
     }
     for (const KeyOperation& read : operations) {
-      const bool is_read =
-          read.kind == KeyOperation::Kind::kGet || read.kind == KeyOperation::Kind::kScan;
       const auto write = unknown_writes.find(read.cells[column]);
-      if (!is_read || write == unknown_writes.end()) continue;
+      if (!read.IsRead() || write == unknown_writes.end()) continue;
       write->second->is_outcome_unknown = false;
       write->second->end_time = std::min(write->second->end_time, read.order.end_time);
     }
@@ -27,6 +25,14 @@ void SettleObservedWrites(std::vector<KeyOperation>& operations) {
 }
 
 }  // namespace
+
+std::set<Timestamp> TableHistory::ListWriteTimestamps(size_t key) const {
+  std::set<Timestamp> timestamps;
+  for (const OperationSlot& slot : operations_by_key_[key]) {
+    if (slot && slot->order.write_timestamp) timestamps.insert(*slot->order.write_timestamp);
+  }
+  return timestamps;
+}
 
 void TableHistory::BeginAlteration(Duration time, int64_t extra_generation,
                                    std::vector<bool> has_range) {
@@ -48,6 +54,16 @@ bool TableHistory::MayHaveHadGeneration(int64_t generation, Duration start_time)
     if (alteration.end_time < start_time) return false;
   }
   return generation == 0;
+}
+
+std::optional<int64_t> TableHistory::FindRecentCell(size_t key, ValueColumn column) const {
+  for (size_t index = operations_by_key_[key].size(); index-- > 0;) {
+    const OperationSlot& slot = operations_by_key_[key][index];
+    if (!slot || slot->outcome != KeyOperation::Outcome::kSuccess) continue;
+    if (slot->kind == KeyOperation::Kind::kDelete || slot->columns[column])
+      return slot->cells[column];
+  }
+  return std::nullopt;
 }
 
 absl::Status TableHistory::Check() const {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "absl/status/status.h"
@@ -25,12 +26,18 @@ class TableHistory {
     return operations_by_key_[key].emplace_back(operation);
   }
 
+  // Of the acknowledged writes to `key`.
+  std::set<Timestamp> ListWriteTimestamps(size_t key) const;
+
   // Alterations run one at a time. `has_range` has an element for each key.
   void BeginAlteration(Duration time, int64_t extra_generation, std::vector<bool> has_range);
   void EndAlteration(Duration time, bool was_applied);
 
   // Whether `extra` may have had `generation` at some time between `start_time` and now.
   bool MayHaveHadGeneration(int64_t generation, Duration start_time) const;
+
+  // The cell that the last recorded operation has written or read. The row may have another.
+  std::optional<int64_t> FindRecentCell(size_t key, ValueColumn column) const;
 
   // Checks that the operations on each key are linearizable, that each snapshot includes the writes
   // at or below its timestamp, and that each client's writes applied in order and once.

@@ -42,6 +42,7 @@ class ClientSession {
   // Repeats `step` until StopLoops(), with a random delay of up to `max_delay` before each.
   void StartLoop(const char* name, Duration max_delay, Step step);
   void StopLoops() { are_loops_stopped_ = true; }
+  bool are_loops_stopped() const { return are_loops_stopped_; }
   // Names a loop that is still running, if there is one.
   absl::Status CheckLoopsEnded() const;
 
@@ -53,12 +54,10 @@ class ClientSession {
   // Opens the table on first use. Later calls keep the handle, and so its stale caches.
   void GetTable(const std::string& name, client::ResultCallback<client::TableHandleRef> on_done);
 
-  // Keeps a stream until it is removed or the process ends.
-  client::ScanStream& AddScanStream(std::shared_ptr<client::ScanStream> stream) {
-    return *scan_streams_.emplace_back(std::move(stream));
-  }
-  void RemoveScanStream(const client::ScanStream& stream) {
-    scan_streams_.remove_if([&](const auto& entry) { return entry.get() == &stream; });
+  // Keeps an object until it is removed or the process ends.
+  void AddObject(std::shared_ptr<void> object) { objects_.push_back(std::move(object)); }
+  void RemoveObject(const void* object) {
+    objects_.remove_if([&](const auto& entry) { return entry.get() == object; });
   }
 
   // Reports a failure if the operation both started and succeeded without a majority.
@@ -86,7 +85,7 @@ class ClientSession {
   bool are_loops_stopped_ = false;
   client::ClientCore core_;
   std::map<std::string, client::TableHandleRef> tables_;
-  std::list<std::shared_ptr<client::ScanStream>> scan_streams_;
+  std::list<std::shared_ptr<void>> objects_;
 };
 
 }  // namespace nyala::simulation

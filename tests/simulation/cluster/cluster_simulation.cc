@@ -66,6 +66,7 @@ class ClusterSimulation {
       NYALA_RETURN_IF_ERROR(workloads_.ReadEverything(*client.session));
       NYALA_RETURN_IF_ERROR(workloads_.WriteEverything(*client.session));
     }
+    NYALA_RETURN_IF_ERROR(workloads_.RunFinalPurge());
 
     if (!options_.fault_names && context_.random().GenerateBool(kForcedRecoveryPercent)) {
       NYALA_RETURN_IF_ERROR(VerifyForcedRecovery());
@@ -80,6 +81,7 @@ class ClusterSimulation {
         !fault_injector_.IsAllDamageRepaired()) {
       return absl::OkStatus();
     }
+    workloads_.ExpectRecovery();
     NYALA_RETURN_IF_ERROR(
         DamageScenarios(context_, cluster_, workloads_, fault_injector_).RunRandomScenario());
     return VerifyAvailability();
@@ -88,6 +90,7 @@ class ClusterSimulation {
   absl::Status VerifyForcedRecovery() {
     NYALA_RETURN_IF_ERROR(WaitUntilHealthy());
     if (!fault_injector_.IsAllDamageRepaired()) return absl::OkStatus();
+    workloads_.ExpectRecovery();
     NYALA_RETURN_IF_ERROR(
         LoseMajorityAndRecover(context_, cluster_, fault_injector_, workloads_.GetFirstCore()));
     return VerifyAvailability();

@@ -4,6 +4,7 @@
 
 #include "absl/strings/str_format.h"
 #include "base/check.h"
+#include "proto/catalog.pb.h"
 #include "replication/replicas/hosted_replica.h"
 #include "tserver/server_context.h"
 #include "tserver/tablet.h"
@@ -92,6 +93,12 @@ absl::Status DurabilityChecker::RecordAppliedEntry(replication::Host& host, Tabl
       if (writes.empty() || writes.back().index < index)
         writes.push_back({index, command.identity});
     }
+  } else if (proto::CatalogCommand catalog_command;
+             entry.type == raft::EntryType::kCommand &&
+             catalog_command.ParseFromString(std::string(entry.payload.view()))) {
+    for (const auto& split : catalog_command.forget_splits().splits()) {
+      tablets_.at(TabletId(split.parent_tablet_id())).is_forgotten_parent = true;
+    }
   }
   const raft::Group& group = GetGroup(*host.FindReplica(tablet_id));
   if (group.commit_index() <= tablet.commit_index) return absl::OkStatus();
@@ -165,8 +172,10 @@ absl::Status DurabilityChecker::CheckReplica(const TabletRecord& tablet, const r
         "the clock %d is below the confirmed fence or applied entry at %d", clock, minimum));
   }
   // The replica of a dropped tablet may be deleted, and after a restart copied again by its last
-  // leader. So may that of a tablet whose creation was abandoned, which never gets a command.
-  if (tablet.seal_index || !tablet.has_command) return absl::OkStatus();
+  // leader. So may that of a split parent that the catalog has forgotten, and of a tablet whose
+  // creation was abandoned, which never gets a command.
+  if (tablet.seal_index || tablet.is_forgotten_parent || !tablet.has_command)
+    return absl::OkStatus();
   if (sent.vote_term &&
       std::pair(group.term(), group.hard_state().has_voted) < std::pair(sent.vote_term, true)) {
     return absl::InternalError(

@@ -1,8 +1,8 @@
 // Checks that each server keeps what it has acknowledged, and that no entry commits too early.
 //
 // Most durability rules are redundant: breaking one gives a wrong answer only together with a
-// second fault within one sync or round trip. This checker tests the rule itself, after any restart
-// or copy.
+// second fault within one sync or round trip. This checker tests the rule itself, after any
+// restart, copy or split.
 #pragma once
 
 #include <map>
@@ -61,6 +61,7 @@ class DurabilityChecker {
   struct TabletRecord {
     LogIndex commit_index = 0;
     bool has_command = false;
+    bool is_forgotten_parent = false;
     std::optional<LogIndex> seal_index;
     std::map<WriterId, std::vector<AppliedWrite>> writes;         // In log order.
     std::map<std::pair<Term, uint64_t>, Timestamp> fences;        // By confirmation round.

@@ -104,12 +104,13 @@ class NameReuseRound : public std::enable_shared_from_this<NameReuseRound> {
 
   void OnScanOpened(const absl::StatusOr<std::shared_ptr<client::ScanStream>>& stream) {
     if (!stream.ok()) return OnScanError(stream.status());
-    stream_ = &writer_.AddScanStream(*stream);
+    stream_ = stream->get();
+    writer_.AddObject(*stream);
     stream_->ReadBatch(Bind(&NameReuseRound::OnBatch));
   }
 
   void OnBatch(const absl::StatusOr<std::optional<ColumnBatch>>& batch) {
-    writer_.RemoveScanStream(*stream_);
+    writer_.RemoveObject(stream_);
     if (!batch.ok()) return OnScanError(batch.status());
     if (!batch->has_value() || (*batch)->row_count() != 1) return Fail("a scan lacks the row");
     on_done_(absl::OkStatus());

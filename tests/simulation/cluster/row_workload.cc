@@ -25,13 +25,6 @@ struct PendingWrite {
   client::StatusCallback on_done;
 };
 
-Operation ConvertKind(Kind kind) {
-  static constexpr std::array kOperations = {Operation::kInsert, Operation::kUpsert,
-                                             Operation::kUpdate, Operation::kDelete,
-                                             Operation::kIncrement};
-  return kOperations.at(static_cast<size_t>(kind));
-}
-
 std::vector<size_t> GenerateKeys(const WorkloadTable& table, SeededRandom& random) {
   std::vector<size_t> keys(random.GenerateBool() ? 1 : random.GenerateLogUniform(1, 12));
   for (size_t& key : keys) key = table.GenerateKey(random);
@@ -87,6 +80,18 @@ RowBatch EncodeRows(const WorkloadTable& table, const std::vector<RowWrite>& row
   return builder.Finish();
 }
 
+// Either all rows have a condition on the same column, or none has one.
+std::optional<RowBatch> EncodeConditions(const WorkloadTable& table,
+                                         const std::vector<RowWrite>& rows) {
+  const std::optional<RowCondition>& first = rows.front().operation.condition;
+  if (!first) return std::nullopt;
+  RowBatchBuilder builder({kValueColumnNames[first->column]});
+  for (const RowWrite& row : rows) {
+    builder.AddRow({table.EncodeCell(first->column, row.operation.condition.value().cell)});
+  }
+  return builder.Finish();
+}
+
 // The only invalid write of this workload is one that names `extra` while that column is missing.
 void CheckColumnMayBeMissing(PendingWrite& write, const std::string& message) {
   write.session.context().CountEvent("writes_to_missing_column");
@@ -101,23 +106,15 @@ void RecordRowError(PendingWrite& write, const RowError& error) {
   TableHistory::OperationSlot& slot = *write.slots.at(error.index);
   NYALA_CHECK(slot.has_value(), "row ", error.index, " has two errors");
   slot->order.write_timestamp.reset();
-  switch (error.code) {
-    case RowError::Code::kKeyExists:
-      slot->outcome = Outcome::kKeyExists;
-      break;
-    case RowError::Code::kKeyNotFound:
-      slot->outcome = Outcome::kKeyNotFound;
-      break;
-    case RowError::Code::kNoRange:
-      // The row reached no tablet, so it has no position among the client's other writes.
-      slot->outcome = Outcome::kNoRange;
-      slot->order.sequence_id = 0;
-      break;
-    case RowError::Code::kInvalidValue:
-    case RowError::Code::kNotWritten:
-      CheckColumnMayBeMissing(write, error.message);
-      slot.reset();
-      break;
+  if (const std::optional<Outcome> outcome = ConvertRejection(error.code)) {
+    slot->outcome = *outcome;
+    if (outcome == Outcome::kConditionFailed)
+      write.session.context().CountEvent("conditions_failed");
+    // The row reached no tablet, so it has no position among the client's other writes.
+    if (outcome == Outcome::kNoRange) slot->order.sequence_id = 0;
+  } else {
+    CheckColumnMayBeMissing(write, error.message);
+    slot.reset();
   }
 }
 
@@ -144,6 +141,8 @@ void RecordDefiniteResult(PendingWrite& write, const WriteResult& result) {
     context.CountEvent("writes_acknowledged");
     write.session.CheckMajorityWasReachable(write.start_time, "Write");
     write.table.write_timestamps().push_back(result.timestamp);
+    if (*write.slots.front() && (*write.slots.front())->condition)
+      context.CountEvent("conditional_writes_applied");
   }
 }
 
@@ -192,10 +191,11 @@ void WriteRows(ClientSession& session, WorkloadTable& table, std::vector<RowWrit
                          .sequence_number = static_cast<uint64_t>(context.GenerateToken())};
       write->slots.push_back(&table.history().AddOperation(key, operation));
     }
-    SendWrite(std::move(write),
-              client::PrepareWrite(**handle, ConvertKind(rows.front().operation.kind),
-                                   EncodeRows(table, rows)),
-              retry_count);
+    SendWrite(
+        std::move(write),
+        client::PrepareWrite(**handle, {ConvertKind(rows.front().operation.kind),
+                                        EncodeRows(table, rows), EncodeConditions(table, rows)}),
+        retry_count);
   });
 }
 
@@ -247,6 +247,28 @@ void GetKeys(ClientSession& session, WorkloadTable& table, std::vector<size_t> k
 
 }  // namespace
 
+Operation ConvertKind(Kind kind) {
+  static constexpr std::array kOperations = {Operation::kInsert, Operation::kUpsert,
+                                             Operation::kUpdate, Operation::kDelete,
+                                             Operation::kIncrement};
+  return kOperations.at(static_cast<size_t>(kind));
+}
+
+std::optional<Outcome> ConvertRejection(RowError::Code code) {
+  switch (code) {
+    case RowError::Code::kKeyExists:
+      return Outcome::kKeyExists;
+    case RowError::Code::kKeyNotFound:
+      return Outcome::kKeyNotFound;
+    case RowError::Code::kNoRange:
+      return Outcome::kNoRange;
+    case RowError::Code::kConditionFailed:
+      return Outcome::kConditionFailed;
+    default:
+      return std::nullopt;
+  }
+}
+
 void RunRandomWrite(ClientSession& session, WorkloadTable& table, client::StatusCallback on_done) {
   static constexpr std::array kKinds = {Kind::kInsert,    Kind::kUpsert,   Kind::kUpsert,
                                         Kind::kUpsert,    Kind::kUpdate,   Kind::kDelete,
@@ -257,6 +279,13 @@ void RunRandomWrite(ClientSession& session, WorkloadTable& table, client::Status
   std::vector<RowWrite> rows;
   for (const size_t key : GenerateKeys(table, random)) {
     rows.push_back({key, GenerateRow(session.context(), kind, may_write_extra)});
+  }
+  if (kind != Kind::kInsert && random.GenerateBool(25)) {
+    const auto column = static_cast<ValueColumn>(
+        random.GenerateBelow(may_write_extra ? kValueColumnCount : kExtraColumn));
+    for (auto& [key, operation] : rows) {
+      operation.condition = {column, table.history().FindRecentCell(key, column)};
+    }
   }
   const int retry_count = random.GenerateBool(10) ? 0 : 10;
   WriteRows(session, table, std::move(rows), retry_count, std::move(on_done));

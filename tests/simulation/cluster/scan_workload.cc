@@ -147,7 +147,8 @@ client::ResultCallback<std::shared_ptr<client::ScanStream>> ScanWorkload::MakeOp
   return [this, scan = std::move(scan)](
              absl::StatusOr<std::shared_ptr<client::ScanStream>> stream) mutable {
     if (!stream.ok()) return FinishWithError(*scan, stream.status());
-    scan->stream = &scan->session.AddScanStream(*std::move(stream));
+    scan->stream = stream->get();
+    scan->session.AddObject(*std::move(stream));
     scan->timestamp = scan->stream->GetTimestamp();
     scan->columns = scan->stream->GetColumns();
     ReadNextBatch(std::move(scan));
@@ -178,7 +179,7 @@ void ScanWorkload::ReadNextBatch(std::unique_ptr<RunningScan> scan) {
                                   context.ReportFailure(AddBatch(*scan, **batch));
                                   return ReadNextBatch(std::move(scan));
                                 }
-                                scan->session.RemoveScanStream(*scan->stream);
+                                scan->session.RemoveObject(scan->stream);
                                 if (!batch.ok()) return FinishWithError(*scan, batch.status());
                                 ReadNextToken(std::move(scan));
                               });

@@ -57,6 +57,11 @@ void ShrinkLimits(LimitShrinker& shrinker, storage::StorageOptions& options) {
   shrinker.Shrink(options.segment.block_row_count, 1, 64);
   shrinker.Shrink(options.segment.block_bytes, 256, 8 * kKiB);
   shrinker.Shrink(options.segment.string_page_bytes, 32, 2 * kKiB);
+  options.segment.min_row_group_segment_bytes = 0;
+  options.segment.row_group_bytes = options.segment.string_page_bytes / 4;
+  options.segment.max_row_group_overhead_percent = 400;
+  options.segment.min_derived_row_count = 2;
+  options.segment.min_compact_segment_bytes = 256;
   shrinker.Shrink(options.packed_file_bytes, 1 * kKiB, 64 * kKiB);
   shrinker.Shrink(options.flush_retry_interval, 50ms, 1s);
   shrinker.Shrink(options.compaction_fan_in, 2, 4);
@@ -116,6 +121,7 @@ void ShrinkLimits(LimitShrinker& shrinker, client::CoreOptions& options) {
   shrinker.Shrink(options.max_read_key_count, 1, 8);
   shrinker.Shrink(options.unresolved_write_lifetime, 2s, 30s);
   shrinker.Shrink(options.max_unresolved_bytes, 256, 16 * kKiB);
+  options.max_timed_out_batch_bytes = options.max_batch_bytes / 256 + 1;
   shrinker.Shrink(options.scan_page_bytes, 128, 16 * kKiB);
   shrinker.Shrink(options.scan_buffer_bytes, options.scan_page_bytes, 8 * options.scan_page_bytes);
   shrinker.Shrink(options.scan_request_tablet_count, 1, 4);
@@ -148,18 +154,43 @@ Scenario Scenario::Generate(SeededRandom& random) {
   ShrinkLimits(shrinker, scenario.client);
   scenario.client.max_issue_timestamp_age =
       std::min(scenario.client.max_issue_timestamp_age, scenario.tserver.retry_record_lifetime / 8);
+  if (scenario.fault_phase_duration / 1ms % 3 == 0) {
+    scenario.tserver.host.rounds = {.min_peer_count = 0, .min_writes_per_second = 0};
+  }
+  if (scenario.fault_phase_duration / 1ms % 2 == 0) {
+    scenario.tserver.host.min_postponed_election_count = 1;
+  }
   // A copy, because a draw from `random` would change the runs of the regression seeds.
-  scenario.can_lose_witness_quorum = SeededRandom(random).GenerateBool(50);
+  SeededRandom copy(random);
+  scenario.can_lose_witness_quorum = copy.GenerateBool(50);
+  if (copy.GenerateBool(50)) scenario.max_split_interval = copy.GenerateDuration(2s, 20s);
+  if (copy.GenerateBool(40)) {
+    scenario.master.split_bytes = copy.GenerateLogUniform(1 * kKiB, 64 * kKiB);
+    scenario.master.split_load = static_cast<int64_t>(copy.GenerateLogUniform(50, 1000));
+    scenario.master.split_delay = copy.GenerateDuration(100ms, 3s);
+    scenario.tserver.min_size_step_bytes = 256;
+    scenario.tserver.load_window_duration = copy.GenerateDuration(500ms, 3s);
+  }
+  if (copy.GenerateBool(40)) {
+    scenario.master.min_excess_load = static_cast<int64_t>(copy.GenerateLogUniform(50, 1000));
+    scenario.master.min_excess_bytes =
+        static_cast<int64_t>(copy.GenerateLogUniform(4 * kKiB, 64 * kKiB));
+    scenario.tserver.min_size_step_bytes = 256;
+  }
+  if (copy.GenerateBool(50)) scenario.tserver.storage.min_clipped_bytes = 1;
+  scenario.has_purges = copy.GenerateBool(30);
+  if (copy.GenerateBool(80)) scenario.master.purge_delay = copy.GenerateDuration(1ms, 1s);
+  scenario.master.split_parent_retention = scenario.tserver.retry_record_lifetime;
   return scenario;
 }
 
 std::string Scenario::Format() const {
   return absl::StrFormat(
       "%d masters, %d tablet servers in %d locations, %d clients, replication factor %d, faults "
-      "for %d s, repair delay %d ms, logs of %d bytes and %d entries",
+      "for %d s, repair delay %d ms, logs of %d bytes and %d entries, %s splits",
       master_count, tserver_count, location_count, client_count, replication_factor,
       fault_phase_duration / 1s, master.repair_delay / 1ms, tserver.host.max_log_bytes,
-      tserver.host.max_retained_entry_count);
+      tserver.host.max_retained_entry_count, max_split_interval ? "with" : "without");
 }
 
 }  // namespace nyala::simulation

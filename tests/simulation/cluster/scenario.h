@@ -37,6 +37,8 @@ struct Scenario {
   std::optional<uint64_t> page_cache_bytes;
   // Whether data may be destroyed before the servers have replaced the witnesses that are lost.
   bool can_lose_witness_quorum = false;
+  std::optional<Duration> max_split_interval;  // Of each client. Without it, no tablet is split.
+  bool has_purges = false;
 
   // Without addresses and directories.
   master::MasterOptions master;

@@ -8,7 +8,9 @@
 #include "absl/strings/str_format.h"
 #include "base/check.h"
 #include "master/master.h"
+#include "tserver/tablet.h"
 #include "tserver/tablet_server.h"
+#include "tserver/write/logged_rows.h"
 
 namespace nyala::simulation {
 namespace {
@@ -142,6 +144,9 @@ class SimulatedCluster::RaftObserver final : public replication::HostObserver {
       cluster_.context_.ReportFailure(cluster_.durability_checker_.RecordAppliedEntry(
           *server_.last_host, tablet_id, index, entry));
     }
+    if (tablet_id != kCatalogTabletId) {
+      cluster_.context_.ReportFailure(CheckKeyOwnership(tablet_id, entry));
+    }
     if (entry.type == raft::EntryType::kConfiguration && cluster_.joint_callback_) {
       ByteReader reader(entry.payload.view());
       const raft::Configuration configuration = raft::DecodeConfiguration(reader);
@@ -161,6 +166,34 @@ class SimulatedCluster::RaftObserver final : public replication::HostObserver {
   }
 
  private:
+  absl::Status CheckKeyOwnership(TabletId tablet_id, const raft::Entry& entry) {
+    using Kind = tserver::TabletCommand::Kind;
+    KeyOwnershipChecker& checker = cluster_.ownership_checker_;
+    if (entry.type == raft::EntryType::kConfiguration)
+      return checker.RecordChange(tablet_id, entry.timestamp);
+    if (entry.type != raft::EntryType::kCommand) return absl::OkStatus();
+    NYALA_ASSIGN_OR_RETURN(const auto command,
+                           tserver::TabletCommand::Decode(entry.payload.view()));
+    if (command.kind == Kind::kReleaseRows) return absl::OkStatus();
+    if (command.kind == Kind::kSplit) {
+      const proto::TabletSplit split = tserver::DecodeSplit(command.body, entry.timestamp)->message;
+      const auto [left_id, right_id] = tserver::ListChildIds(split);
+      cluster_.used_tablet_ids_.insert({left_id, right_id});
+      return checker.RecordSplit(tablet_id, entry.timestamp,
+                                 {split.split_key(), left_id, right_id});
+    }
+    absl::Status status = checker.RecordChange(tablet_id, entry.timestamp);
+    // During a start, the schema of the rows is not available.
+    if (command.kind != Kind::kWrite || server_.last_host == nullptr) return status;
+    const auto& tablet = dynamic_cast<tserver::Tablet&>(
+        server_.last_host->FindReplica(tablet_id)->GetStateMachine());
+    const auto record_row = [&](std::string_view key, std::optional<std::string_view> /*value*/) {
+      status.Update(checker.RecordWrite(tablet_id, entry.timestamp, key));
+    };
+    NYALA_RETURN_IF_ERROR(tserver::VisitLoggedRows(tablet.schema(), command, record_row).status());
+    return status;
+  }
+
   SimulatedCluster& cluster_;
   SimulatedServer& server_;
   std::string process_name_;
@@ -200,6 +233,7 @@ absl::Status SimulatedCluster::CheckFullyReplicated() const {
     }
     active_hosts.emplace(host->GetServerId(), host);
     for (const TabletId tablet_id : host->ListTablets()) {
+      if (ownership_checker_.HasSplit(tablet_id)) continue;
       const proto::ReplicaStatus status = host->FindReplica(tablet_id)->GetStatus();
       proto::Configuration& configuration = configurations[tablet_id];
       if (status.committed_configuration().index() >= configuration.index()) {
@@ -214,6 +248,7 @@ absl::Status SimulatedCluster::CheckFullyReplicated() const {
   }
   for (const auto& [server_id, host] : active_hosts) {
     for (const TabletId tablet_id : host->ListTablets()) {
+      if (ownership_checker_.HasSplit(tablet_id)) continue;
       const auto& members = configurations.at(tablet_id).members();
       if (std::ranges::count(members, server_id.value(), &proto::Member::server_id) == 0) {
         return absl::UnavailableError(absl::StrCat("server ", absl::Hex(server_id.value()),
@@ -231,6 +266,7 @@ SimulatedCluster::IndexMap SimulatedCluster::GetAppliedIndexes() const {
     replication::Host* host = server->GetHost();
     if (host == nullptr) continue;
     for (const TabletId tablet_id : host->ListTablets()) {
+      if (ownership_checker_.HasSplit(tablet_id)) continue;
       LogIndex& index = indexes[tablet_id];
       index = std::max(index, host->FindReplica(tablet_id)->GetAppliedEntry().index);
     }
@@ -427,7 +463,8 @@ void SimulatedCluster::SuperviseProcesses() {
     SimulatedNode& node = server->node;
     if (node.is_running()) {
       CheckDataIsIntact(*server);
-      const int64_t copy_count = node.metrics().GetMetric("copies_installed_total").value();
+      const int64_t copy_count = node.metrics().GetMetric("copies_installed_total").value() +
+                                 node.metrics().GetMetric("child_replicas_created_total").value();
       if (std::exchange(server->checked_copy_count, copy_count) != copy_count) {
         CheckDurability(*server);
       }

@@ -12,6 +12,7 @@
 
 #include "absl/status/status.h"
 #include "replication/host.h"
+#include "simulation/checkers/key_ownership_checker.h"
 #include "simulation/checkers/raft_invariant_checker.h"
 #include "simulation/cluster/durability_checker.h"
 #include "simulation/cluster/scenario.h"
@@ -37,10 +38,10 @@ struct SimulatedServer {
   int active_disk_fault_count = 0;
   // A fault has destroyed data, so the server may find corruption or become a new server.
   bool has_lost_data = false;
-  int64_t checked_copy_count = 0;              // The installed copies at the last durability check.
-  ServerId durable_server_id;                  // Zero until the first boot's log has been synced.
-  std::set<ServerId> server_ids;               // All that the machine has had.
-  std::set<ServerId> recovered_ids;            // Those that a forced recovery has named.
+  int64_t checked_copy_count = 0;    // Copies and split children at the last durability check.
+  ServerId durable_server_id;        // Zero until the first boot's log has been synced.
+  std::set<ServerId> server_ids;     // All that the machine has had.
+  std::set<ServerId> recovered_ids;  // Those that a forced recovery has named.
   std::optional<Duration> blocked_start_time;  // See AssistBlockedStart().
   std::vector<ServerId> lost_witness_ids;      // For the next start only.
 
@@ -77,7 +78,8 @@ class SimulatedCluster {
   void SetMessageCallback(MessageCallback callback) { message_callback_ = std::move(callback); }
 
   // Inspects the hosts directly. Succeeds if each tablet that has a replica anywhere, the catalog
-  // included, has a leader and exactly its full number of voters, all on active servers.
+  // included, has a leader and exactly its full number of voters, all on active servers. A split
+  // tablet is never repaired, so it is left out.
   absl::Status CheckFullyReplicated() const;
 
   // The highest applied index of each tablet, and whether all replicas have reached such indexes.
@@ -116,6 +118,7 @@ class SimulatedCluster {
   const Scenario& scenario_;
   RaftInvariantChecker raft_checker_;
   DurabilityChecker durability_checker_;
+  KeyOwnershipChecker ownership_checker_;
   MessageCallback message_callback_;
   std::set<TabletId> used_tablet_ids_;
   std::vector<ServerId> lost_witness_ids_;

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "simulation/cluster/name_reuse_workload.h"
 #include "simulation/cluster/row_workload.h"
+#include "simulation/cluster/split_workload.h"
 
 namespace nyala::simulation {
 namespace {
@@ -31,6 +32,9 @@ Workloads::Workloads(SimulationContext& context, const SimulatedCluster& cluster
     tables_.emplace_back(absl::StrCat("rows", index), scenario.replication_factor,
                          context.random());
   }
+  if (context.random().GenerateBool(30))
+    groups_.emplace(scenario.replication_factor, context.random());
+  if (scenario.has_purges) purges_.emplace(context, cluster);
   for (size_t index = 0; index < scenario.client_count; ++index) {
     SimulatedNode& node = context.world().AddNode(absl::StrCat("client", index));
     SimulatedClient& client = clients_.emplace_back(SimulatedClient{node});
@@ -69,11 +73,18 @@ absl::Status Workloads::CreateTables() {
     definitions = DefineNameReuseTables(cluster_.scenario().replication_factor);
   }
   for (const Table& entry : tables_) definitions.push_back(entry.table.definition());
+  if (groups_) definitions.push_back(groups_->definition());
+  if (purges_) definitions.push_back(purges_->definition());
   for (const TableDefinition& definition : definitions) {
     const auto table = context_.WaitForResult<absl::StatusOr<client::TableHandleRef>>(
         "CreateTable",
         [&](auto on_done) { GetFirstCore().CreateTable(definition, kDefaultTimeout, on_done); });
     NYALA_RETURN_IF_ERROR(AddContext("CreateTable", table.status()));
+    if (purges_ && definition.name == purges_->definition().name) purges_->SetTable(*table);
+    for (Table& entry : tables_) {
+      if (entry.table.name() != definition.name) continue;
+      entry.streams.SetStartTimestamp((*table)->GetDescription()->min_scan_timestamp);
+    }
   }
   return absl::OkStatus();
 }
@@ -101,11 +112,26 @@ absl::Status Workloads::ReadEverything(ClientSession& session) {
     NYALA_RETURN_IF_ERROR(RunRequiredStep("the final scan", [&](auto on_done) {
       entry.scans.ScanAllRows(session, std::move(on_done));
     }));
+    for (size_t index = 0; index < entry.streams.consumer_count(); ++index) {
+      NYALA_RETURN_IF_ERROR(RunRequiredStep("a final change stream", [&](auto on_done) {
+        entry.streams.DrainConsumer(session, index, std::move(on_done));
+      }));
+    }
     for (int count = 0; count < kFinalRepeatedScanCount; ++count) {
       NYALA_RETURN_IF_ERROR(RunRequiredStep("a final repeated scan", [&](auto on_done) {
         entry.scans.RepeatRandomScan(session, std::move(on_done));
       }));
     }
+  }
+  if (groups_) {
+    NYALA_RETURN_IF_ERROR(RunRequiredStep("the final scan of the groups", [&](auto on_done) {
+      groups_->RunScan(session, /*may_be_historical=*/false, std::move(on_done));
+    }));
+  }
+  if (purges_) {
+    NYALA_RETURN_IF_ERROR(RunRequiredStep("the final get of the markers", [&](auto on_done) {
+      purges_->CheckRows(*clients_.front().session, std::move(on_done));
+    }));
   }
   return RunRequiredStep("the final table list",
                          [&](auto on_done) { catalog_.ListTables(session, std::move(on_done)); });
@@ -120,10 +146,23 @@ absl::Status Workloads::WriteEverything(ClientSession& session) {
   return absl::OkStatus();
 }
 
-absl::Status Workloads::CheckHistories() const {
-  for (const Table& entry : tables_) {
+absl::Status Workloads::RunFinalPurge() {
+  if (!purges_) return absl::OkStatus();
+  return RunRequiredStep("the final purge", [&](auto on_done) {
+    purges_->RunPurge(*clients_.front().session, /*is_final=*/true, std::move(on_done));
+  });
+}
+
+void Workloads::ExpectRecovery() {
+  for (Table& entry : tables_) entry.streams.ExpectRecovery();
+}
+
+absl::Status Workloads::CheckHistories() {
+  for (Table& entry : tables_) {
+    if (entry.streams.consumer_count() != 0) entry.streams.AddSnapshotReads();
     NYALA_RETURN_IF_ERROR(AddContext("table " + entry.table.name(), entry.table.history().Check()));
   }
+  if (groups_) NYALA_RETURN_IF_ERROR(AddContext("table groups", groups_->Check()));
   return AddContext("catalog", catalog_.Check());
 }
 
@@ -173,6 +212,19 @@ void Workloads::StartLoops(SimulatedClient& client) {
   session.StartLoop("scan", 3 * max_operation_delay_, [this, &session, &random](auto on_done) {
     random.ChooseElement(tables_).scans.RunRandomScan(session, std::move(on_done));
   });
+  if (const std::optional<Duration> interval = cluster_.scenario().max_split_interval) {
+    session.StartLoop("split", *interval, [this, &session, &random](auto on_done) {
+      RunRandomSplit(session, random.ChooseElement(tables_).table, std::move(on_done));
+    });
+  }
+  if (groups_) StartGroupLoops(session, *groups_);
+  if (purges_ && &client == &clients_.front()) StartPurgeLoops(session, *purges_);
+  for (Table& entry : tables_) {
+    if (entry.streams.consumer_count() == 0) continue;
+    session.StartLoop("change stream", 3s, [&entry, &session](auto on_done) {
+      entry.streams.RunRandomConsumer(session, std::move(on_done));
+    });
+  }
   if (has_catalog_workload_) {
     auto handles = std::make_shared<CatalogWorkload::HandleList>();
     session.StartLoop("DDL call", 4s, [this, &session, handles](auto on_done) {
@@ -188,6 +240,38 @@ void Workloads::StartLoops(SimulatedClient& client) {
     if (&client != &clients_.front() || !entry.table.has_alterations()) continue;
     session.StartLoop("alteration", 10s, [&entry, &session](auto on_done) {
       entry.alterations.RunRandomAlteration(session, std::move(on_done));
+    });
+  }
+}
+
+void Workloads::StartGroupLoops(ClientSession& session, GroupWorkload& groups) {
+  for (int count = 0; count < 2; ++count) {
+    session.StartLoop("group write", max_operation_delay_, [&groups, &session](auto on_done) {
+      groups.RunRandomWrite(session, std::move(on_done));
+    });
+  }
+  session.StartLoop("group read", max_operation_delay_, [&groups, &session](auto on_done) {
+    session.context().random().GenerateBool()
+        ? groups.RunRandomGet(session, std::move(on_done))
+        : groups.RunScan(session, /*may_be_historical=*/true, std::move(on_done));
+  });
+  if (const std::optional<Duration> interval = cluster_.scenario().max_split_interval) {
+    session.StartLoop("group split", 2 * *interval, [&groups, &session](auto on_done) {
+      groups.RunRandomSplit(session, std::move(on_done));
+    });
+  }
+}
+
+void Workloads::StartPurgeLoops(ClientSession& session, PurgeWorkload& purges) {
+  session.StartLoop("marker write", max_operation_delay_, [&purges, &session](auto on_done) {
+    purges.RunRandomWrite(session, std::move(on_done));
+  });
+  session.StartLoop("purge", 5s, [&purges, &session](auto on_done) {
+    purges.RunPurge(session, /*is_final=*/false, std::move(on_done));
+  });
+  if (const std::optional<Duration> interval = cluster_.scenario().max_split_interval) {
+    session.StartLoop("marker split", *interval, [&purges, &session](auto on_done) {
+      purges.RunRandomSplit(session, std::move(on_done));
     });
   }
 }

@@ -94,7 +94,15 @@ void SimulatedExecutor::SetWorkersBlocked(bool are_blocked) {
   ScheduleDeferredWork();
 }
 
+void SimulatedExecutor::CoalesceWakeUps(Duration interval, MonotonicTime end_time) {
+  coalescing_interval_ = interval;
+  coalescing_end_time_ = clock_.ConvertToSimulationTime(end_time);
+}
+
 void SimulatedExecutor::ScheduleIteration(Duration time) {
+  if (time < coalescing_end_time_ && after_io_tasks_.empty()) {
+    time += (coalescing_end_time_ - time) % coalescing_interval_;
+  }
   if (time >= next_iteration_time_) return;
   next_iteration_time_ = time;
   events_.ScheduleAt(time, [this, time] {

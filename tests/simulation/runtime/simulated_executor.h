@@ -32,6 +32,7 @@ class SimulatedExecutor final : public Executor {
   void RunOnWorker(WorkQueue queue, Task work, Task on_done) override;
   void SleepOnWorker(Duration duration) override { ChargeTime(duration); }
   bool IsSaturated() const override { return true; }  // Options decide what runs in parallel.
+  void CoalesceWakeUps(Duration interval, MonotonicTime end_time) override;
   double GetBusyPercent() const override { return busy_percent_; }
   void RunInParallel(uint32_t task_count, uint32_t max_thread_count,
                      absl::FunctionRef<void(size_t)> task) override;
@@ -94,6 +95,8 @@ class SimulatedExecutor final : public Executor {
   Duration task_duration_{0};
   double busy_percent_ = 0;
   Duration next_iteration_time_ = Duration::max();
+  Duration coalescing_interval_{0};
+  Duration coalescing_end_time_{0};  // In simulation time.
   uint64_t next_id_ = 1;
 
   std::deque<Task> posted_tasks_;

@@ -5,6 +5,7 @@
 #include <rapidcheck.h>
 #include <rapidcheck/gtest.h>
 
+#include <map>
 #include <set>
 
 #include "client/read/scan_tablets.h"
@@ -59,7 +60,7 @@ class CachedTableTest : public testing::Test {
   static std::vector<TabletHandle> ListHandles(const RangeLocations& range) {
     std::vector<TabletHandle> handles;
     for (uint32_t bucket = 0; bucket < range.bucket_count(); ++bucket) {
-      EXPECT_TRUE(range.AppendPartitionTablets(bucket, handles));
+      EXPECT_TRUE(range.AppendPartitionTablets(bucket, {}, handles));
     }
     return handles;
   }
@@ -196,6 +197,103 @@ TEST_F(CachedTableTest, MalformedPageChangesNothing) {
   EXPECT_FALSE(table.MergeLocations("", {}, page).ok());
   EXPECT_FALSE(table.MergeLocations("", {}, MakePage({{20, {"a", "c"}}, {21, {"b", "d"}}})).ok());
   EXPECT_EQ(FindTabletId(MakeKey(0, "a")), 10);
+}
+
+// The tablets of one partition by their lower bounds.
+using Cover = std::map<std::string, uint64_t>;
+
+class SplitCacheTest : public CachedTableTest {
+ protected:
+  void MergeCover(const Cover& cover, uint64_t root_id = 1) {
+    proto::GetLocationsResponse page = MakePage({{root_id}});
+    if (cover.size() > 1) page.clear_encoded_tablets();
+    rpc::IndexedLocation previous;
+    for (auto tablet = cover.begin(); cover.size() > 1 && tablet != cover.end(); ++tablet) {
+      proto::TabletLineage& lineage = *page.add_lineages();
+      lineage.set_tablet_id(tablet->second);
+      lineage.set_root_tablet_id(root_id);
+      lineage.set_key_start(tablet->first);
+      if (std::next(tablet) != cover.end()) lineage.set_key_end(std::next(tablet)->first);
+      const rpc::IndexedLocation location{tablet->second};
+      rpc::AppendLocation(std::exchange(previous, location), location,
+                          *page.mutable_encoded_tablets());
+    }
+    MergePage(page);
+  }
+
+  TabletRef FindTablet(std::string_view primary_key) {
+    return *table.FindTablet(MakeKey(0, ""), primary_key);
+  }
+
+  static proto::TabletError MakeSplit(const std::string& key, uint64_t left_id) {
+    proto::TabletError error;
+    error.mutable_split()->set_split_key(key);
+    error.mutable_split()->set_left_tablet_id(left_id);
+    error.mutable_split()->set_right_tablet_id(left_id + 1);
+    return error;
+  }
+};
+
+RC_GTEST_FIXTURE_PROP(SplitCacheTest, KeepsTheNewestTabletOfPagesAndErrorsInAnyOrder, ()) {
+  std::vector<Cover> covers = {{{"", 1}}};
+  std::map<uint64_t, proto::TabletError> splits;
+  for (const std::string& key : *rc::gen::container<std::vector<std::string>>(12, GenerateKey())) {
+    Cover cover = covers.back();
+    if (cover.contains(key)) continue;
+    const uint64_t left_id = 2 * covers.size();
+    splits[std::exchange(std::prev(cover.upper_bound(key))->second, left_id)] =
+        MakeSplit(key, left_id);
+    cover[key] = left_id + 1;
+    covers.push_back(std::move(cover));
+  }
+  Cover expected_ids = covers.back();
+  for (auto& [key, id] : expected_ids) id = 1;
+  MergeCover(covers.front());
+  for (int step = 0; step < 20; ++step) {
+    const TabletRef tablet = FindTablet((*rc::gen::elementOf(expected_ids)).first);
+    const auto split = splits.find(tablet->id.value());
+    if (split != splits.end() && *rc::gen::inRange(0, 4) != 1) {
+      RC_ASSERT(table.ApplySplit(*tablet, split->second));
+      const proto::TabletSplit& children = split->second.split();
+      for (auto& [key, id] : expected_ids) {
+        if (id == split->first)
+          id = children.left_tablet_id() + (key >= children.split_key() ? 1 : 0);
+      }
+    } else {
+      const Cover cover = *rc::gen::elementOf(covers);
+      MergeCover(cover);
+      for (auto& [key, id] : expected_ids) {
+        id = std::max(id, std::prev(cover.upper_bound(key))->second);
+      }
+    }
+    for (const auto& [key, id] : expected_ids) {
+      RC_ASSERT(FindTablet(key)->id.value() == id);
+      RC_ASSERT(FindTablet(key)->bounds.primary_keys.Contains(key));
+    }
+    RC_ASSERT(!tablet->is_dropped);
+    RC_ASSERT(tablet->is_split == (FindTablet(tablet->bounds.primary_keys.lower) != tablet));
+  }
+}
+
+TEST_F(SplitCacheTest, AnotherRootOrAnotherSplitKeyDropsTheDescendants) {
+  MergeCover({{"", 2}, {"m", 3}});
+  const TabletRef first_child = FindTablet("z");
+  MergeCover({{"", 4}, {"t", 5}});
+  EXPECT_TRUE(first_child->is_dropped);
+  const TabletRef second_child = FindTablet("p");
+  EXPECT_EQ(second_child->id.value(), 4);
+  MergeCover({{"", 6}}, /*root_id=*/6);
+  EXPECT_TRUE(second_child->is_dropped);
+  EXPECT_EQ(FindTablet("z")->id.value(), 6);
+}
+
+TEST_F(SplitCacheTest, RefusesASplitOutsideTheParent) {
+  MergeCover({{"", 2}, {"m", 3}});
+  for (const char* key : {"", "m", "z"}) {
+    EXPECT_FALSE(table.ApplySplit(*FindTablet("a"), MakeSplit(key, 4)));
+  }
+  EXPECT_FALSE(table.ApplySplit(*FindTablet("a"), MakeSplit("b", 2)));
+  EXPECT_EQ(FindTablet("a")->id.value(), 2);
 }
 
 }  // namespace

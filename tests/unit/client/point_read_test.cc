@@ -1,4 +1,7 @@
 // Reads that the client confirms with the followers.
+#include <functional>
+#include <vector>
+
 #include "unit/client/simulated_cluster_fixture.h"
 
 namespace nyala::client {
@@ -50,6 +53,48 @@ TEST_F(PointReadTest, LeaderConfirmsIfTheClientReachesNoFollower) {
   const Duration start = world().now();
   EXPECT_EQ(client().GetAmount(0), 0);
   EXPECT_LT(world().now() - start, 150ms);
+}
+
+TEST_F(PointReadTest, BusyLeaderConfirmsTheGetsOfManyClients) {
+  const TabletLocation location = LocateId(0);
+  std::vector<TestClient*> readers;
+  for (int index = 0; index < 64; ++index) {
+    readers.push_back(&OpenOtherClient());
+    for (int64_t id = 0; id < 30; ++id) ASSERT_EQ(readers.back()->GetAmount(id), 0);
+  }
+  const auto count_requests = [&] {
+    int64_t request_count = 0;
+    for (const std::string& address : location.voter_addresses) {
+      request_count += GetNode(address).metrics().GetMetric("get_requests_total").value();
+    }
+    return request_count;
+  };
+  GetNode(location.leader_address).SetCapacity({.socket_call = {.per_operation = 30us}});
+  GetNode(location.leader_address).executor().SetBusyPercent(100);
+  int64_t get_count = 0;
+  size_t active_count = readers.size();
+  std::function<void(size_t)> start_get = [&](size_t index) {
+    if (index >= active_count) return;
+    readers[index]->core().GetRows(readers[index]->table(), {{int64_t{0}}}, 60s,
+                                   [&, index](const absl::StatusOr<GetResult>& result) {
+                                     EXPECT_THAT(result, IsOk());
+                                     ++get_count;
+                                     start_get(index);
+                                   });
+  };
+  const auto measure_requests_per_get = [&] {
+    world().RunFor(500ms);
+    get_count = 0;
+    const int64_t earlier_count = count_requests();
+    world().RunFor(200ms);
+    return static_cast<double>(count_requests() - earlier_count) / static_cast<double>(get_count);
+  };
+  for (size_t index = 0; index < readers.size(); ++index) start_get(index);
+  EXPECT_NEAR(measure_requests_per_get(), 1, 0.1);
+  active_count = 2;
+  EXPECT_NEAR(measure_requests_per_get(), 3, 0.1);
+  active_count = 0;
+  world().RunFor(1s);
 }
 
 }  // namespace

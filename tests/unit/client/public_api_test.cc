@@ -80,6 +80,28 @@ TEST(ConnectTest, RefusesMalformedMasterAddresses) {
   }
 }
 
+TEST_F(PublicApiTest, WritesConditionallyAndAtomically) {
+  TableDefinition definition = DefineHashTable(2);
+  definition.name = "claims";
+  definition.replication_factor = 1;
+  definition.atomic_key_columns = {"id"};
+  const Table claims = client->CreateTable(definition).value();
+  const RowOperation claim{Operation::kUpsert, MakeRows({{1, 5}}),
+                           RowBatchBuilder({"amount"}).AddRow({Value()}).Finish()};
+  const RowOperation increment{Operation::kIncrement, MakeRows({{1, 1}})};
+  EXPECT_THAT(claims.WriteAtomically({claim, increment}), IsOk());
+  EXPECT_EQ(claims.Write(claim).row_errors.at(0).code, RowError::Code::kConditionFailed);
+  Writer writer(claims);
+  EXPECT_EQ(writer.WriteAtomicallyAsync({increment, claim}).Get().row_errors.size(), 2);
+  EXPECT_THAT(writer.WriteAsync(increment).Get(), IsOk());
+  EXPECT_TRUE(claims.GetRow({int64_t{1}}).value() == (Row{int64_t{1}, int64_t{7}}));
+
+  const RowOperation deletion{Operation::kDelete, MakeRows({{1, 0}})};
+  Writer restricted_writer(claims, {.deletable_columns = {"id"}});
+  EXPECT_THAT(restricted_writer.WriteAtomicallyAsync({increment, deletion}).Get(),
+              HasError(StatusCode::kFailedPrecondition, "would erase column 'amount'"));
+}
+
 TEST_F(PublicApiTest, ThreadsShareOneTable) {
   ASSERT_THAT(table->Write(Operation::kInsert, MakeRows(MakePairs(0, 10))), IsOk());
   std::vector<std::jthread> threads;
@@ -94,7 +116,14 @@ TEST_F(PublicApiTest, ThreadsShareOneTable) {
   threads.clear();
   EXPECT_TRUE(table->GetRow({int64_t{3}}).value() == (Row{int64_t{3}, int64_t{200}}));
   EXPECT_FALSE(table->GetRow({int64_t{10}}).value().has_value());
-  EXPECT_TRUE(client->CheckCluster({.verify_checksums = true}).is_healthy);
+  // A new cluster is rebalancing while its servers choose their witnesses. A checksum that differs
+  // or is missing gives a worse state, and so ends the loop.
+  ClusterHealth health = client->CheckCluster({.verify_checksums = true});
+  for (int count = 0; health.state == HealthState::kRebalancing && count < 1000; ++count) {
+    std::this_thread::sleep_for(10ms);
+    health = client->CheckCluster({.verify_checksums = true});
+  }
+  EXPECT_TRUE(health.is_healthy) << testing::PrintToString(health.problems);
 }
 
 TEST_F(PublicApiTest, WriterKeepsOrderAndFlushReportsTheFirstError) {

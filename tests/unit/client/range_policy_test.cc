@@ -49,6 +49,30 @@ class RollingRangesTest : public SimulatedClusterFixture {
   }
 };
 
+class GrowingRangesTest : public RollingRangesTest {
+ protected:
+  void ConfigureMaster(master::MasterOptions& options) const override { options.split_load = 1000; }
+
+  uint32_t GetLastBucketCount() {
+    EXPECT_THAT(client().OpenTable(), IsOk());
+    const TableDescriptionRef table = client().table().GetDescription();
+    return table->bucket_layout.GetBucketCount(table->ranges.back().lower);
+  }
+};
+
+TEST_F(GrowingRangesTest, BucketCountFollowsTheLoadOfAscendingKeys) {
+  CreateRollingTable();
+  for (const Duration end_time = world().now() + 2 * kInterval; world().now() < end_time;) {
+    ASSERT_THAT(client().Write(Operation::kInsert, MakePairs(GetTrueTime(), GetTrueTime() + 200)),
+                IsOk());
+    world().RunFor(50ms);
+  }
+  EXPECT_GE(GetLastBucketCount(), 4);
+  EXPECT_LE(GetLastBucketCount(), 12);
+  world().RunFor(3 * kInterval);
+  EXPECT_EQ(GetLastBucketCount(), 2);
+}
+
 TEST_F(RollingRangesTest, LongLivedClientOutlastsAMasterOutage) {
   CreateRollingTable();
   TestClient& idle = OpenOtherClient();

@@ -33,6 +33,12 @@ absl::Status TestClient::DropTable(const std::string& name) {
   return Run<absl::Status>([&](auto on_done) { core_.DropTable(name, 60s, on_done); });
 }
 
+absl::Status TestClient::SplitTablets(const std::vector<int64_t>& ids) {
+  std::vector<PrimaryKey> keys(ids.size());
+  std::ranges::transform(ids, keys.begin(), [](int64_t id) { return PrimaryKey{id}; });
+  return Run<absl::Status>([&](auto on_done) { core_.SplitTablets(*table_, keys, 60s, on_done); });
+}
+
 std::vector<TabletLocation> TestClient::ListTablets() {
   return Run<absl::StatusOr<std::vector<TabletLocation>>>(
              [&](auto on_done) { core_.ListTablets(*table_, 60s, on_done); })
@@ -110,22 +116,26 @@ void SimulatedClusterFixture::StartServers() {
   };
   for (int index = 0; index < 3; ++index) {
     add_node(absl::StrCat("master", index), [this](const Runtime& runtime, const auto& host) {
-      return master::Master::Start(runtime, {.host = host,
-                                             .listen_address = host.advertised_address,
-                                             .master_addresses = master_addresses_,
-                                             .repair_delay = kRepairDelay,
-                                             .degraded_drain_delay = kDrainDelay,
-                                             .batch_tablet_count = 50,
-                                             .max_location_page_size = 50});
+      master::MasterOptions options{.host = host,
+                                    .listen_address = host.advertised_address,
+                                    .master_addresses = master_addresses_,
+                                    .repair_delay = GetRepairDelay(),
+                                    .degraded_drain_delay = kDrainDelay,
+                                    .batch_tablet_count = 50,
+                                    .max_location_page_size = 50};
+      ConfigureMaster(options);
+      return master::Master::Start(runtime, options);
     });
   }
   for (int index = 0; index < tserver_count_; ++index) {
     add_node(absl::StrCat("tserver", index), [this](const Runtime& runtime, const auto& host) {
-      return tserver::TabletServer::Start(runtime, {.host = host,
-                                                    .listen_address = host.advertised_address,
-                                                    .master_addresses = master_addresses_,
-                                                    .relays_heartbeats = ShouldRelayHeartbeats(),
-                                                    .retry_record_lifetime = kRetryRecordLifetime});
+      tserver::TabletServerOptions options{.host = host,
+                                           .listen_address = host.advertised_address,
+                                           .master_addresses = master_addresses_,
+                                           .relays_heartbeats = ShouldRelayHeartbeats(),
+                                           .retry_record_lifetime = kRetryRecordLifetime};
+      ConfigureTabletServer(options);
+      return tserver::TabletServer::Start(runtime, options);
     });
   }
 }
@@ -163,13 +173,21 @@ TabletLocation SimulatedClusterFixture::LocateId(int64_t id) {
   table->partition_schema.ComputePartitionKey(
       *table->schema, schema::EncodeKey(*table->schema, key).value(), partition_key);
   const std::vector<TabletLocation> tablets = client().ListTablets();
-  return *std::ranges::find_if(
-      tablets, [&](const auto& tablet) { return tablet.partition.Contains(partition_key); });
+  return *std::ranges::find_if(tablets, [&](const auto& tablet) {
+    return tablet.partition.Contains(partition_key) &&
+           (tablet.key_end.empty() || id < std::get<int64_t>(tablet.key_end[0]));
+  });
 }
 
 SimulatedNode& SimulatedClusterFixture::GetNode(const std::string& address) {
   return **std::ranges::find(world_.nodes(), address.substr(0, address.find(':')),
                              &SimulatedNode::name);
+}
+
+void SimulatedClusterFixture::SetRepliesBlocked(const TestClient& receiver, bool is_blocked) {
+  for (int index = 0; index < tserver_count_; ++index) {
+    world_.network().SetLinkBlocked(absl::StrCat("tserver", index), receiver.name(), is_blocked);
+  }
 }
 
 void SimulatedClusterFixture::CrashMasters() {

@@ -8,8 +8,13 @@
 
 #include "base/check.h"
 #include "client/client_core.h"
+#include "master/master_options.h"
 #include "simulation/runtime/simulated_world.h"
 #include "unit/client/test_rows.h"
+
+namespace nyala::tserver {
+struct TabletServerOptions;
+}
 
 namespace nyala::client {
 
@@ -60,6 +65,7 @@ class TestClient {
   absl::Status CreateTable(const TableDefinition& definition);
   absl::Status OpenTable(const std::string& name = "events");
   absl::Status AlterTable(const TableAlteration& alteration);
+  absl::Status SplitTablets(const std::vector<int64_t>& ids);
   absl::Status DropTable(const std::string& name = "events");
   std::vector<TabletLocation> ListTablets();
   ClusterHealth CheckCluster();
@@ -97,8 +103,11 @@ class SimulatedClusterFixture : public testing::Test {
   // Starts three masters and the tablet servers, and initializes the cluster.
   void SetUp() override;
 
+  virtual Duration GetRepairDelay() const { return kRepairDelay; }
+  virtual void ConfigureMaster(master::MasterOptions& /*options*/) const {}
   virtual bool ShouldRelayHeartbeats() const { return true; }
   virtual std::string GetMachineId(const std::string& /*node_name*/) const { return ""; }
+  virtual void ConfigureTabletServer(tserver::TabletServerOptions& /*options*/) const {}
   void StartServers();
   TestClient& AddClient(CoreOptions options = {});
 
@@ -109,6 +118,7 @@ class SimulatedClusterFixture : public testing::Test {
   TabletLocation LocateId(int64_t id);
   simulation::SimulatedNode& GetNode(const std::string& address);
   void CrashMasters();
+  void SetRepliesBlocked(const TestClient& receiver, bool is_blocked);  // Of all tablet servers.
 
   simulation::SimulatedWorld& world() { return world_; }
   TestClient& client() { return *clients_.front(); }

@@ -45,6 +45,17 @@ TEST_F(TaskAttemptTest, DelayedWriteOfAnEarlierAttemptIsRefused) {
   EXPECT_EQ(client().GetAmount(1), 3);
 }
 
+TEST_F(TaskAttemptTest, ChildrenOfASplitRefuseAnEarlierAttempt) {
+  CreateTable(DefineHashTable(1));
+  TestClient& first = OpenAttemptClient({.job_id = 7});
+  TestClient& second = OpenAttemptClient({.job_id = 7, .attempt_number = 1});
+  EXPECT_THAT(second.Write(Operation::kUpsert, {{1, 2}}), IsOk());
+  ASSERT_THAT(client().SplitTablets({1, 2}), IsOk());
+  ExpectRefusal(first);
+  EXPECT_EQ(client().GetAmount(1), 2);
+  EXPECT_THAT(second.Write(Operation::kUpsert, {{1, 3}}), IsOk());
+}
+
 // An expected failure: see journal/decisions/superseded-attempts.md.
 TEST_F(TaskAttemptTest, KnownIssueDelayedWriteOfFailedJobOverwritesLaterJob) {
   CreateTable(DefineHashTable(1));

@@ -12,14 +12,7 @@ using testing::ElementsAre;
 using testing::Field;
 using testing::HasSubstr;
 
-class WriteTest : public SimulatedClusterFixture {
- protected:
-  void SetRepliesBlocked(const TestClient& receiver, bool is_blocked) {
-    for (int index = 0; index < 5; ++index) {
-      world().network().SetLinkBlocked(absl::StrCat("tserver", index), receiver.name(), is_blocked);
-    }
-  }
-};
+class WriteTest : public SimulatedClusterFixture {};
 
 TEST_F(WriteTest, ResolvedWriteToManyTabletsLeavesNoRetryRecords) {
   CreateTable(DefineHashTable(100), MakePairs(0, 1000));

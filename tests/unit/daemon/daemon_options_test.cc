@@ -64,6 +64,15 @@ TEST(DaemonOptionsTest, PassesFlagsToATabletServer) {
   EXPECT_EQ(options->runtime.log_level, LogLevel::kDebug);
 }
 
+TEST(DaemonOptionsTest, WriteRoundIntervalIsZeroOrWithinItsBounds) {
+  const auto options = ParseFlags("tserver", {"--write-round-interval=0s"});
+  ASSERT_TRUE(options.ok()) << options.status();
+  EXPECT_EQ(std::get<tserver::TabletServerOptions>(options->role).host.rounds.interval, 0s);
+  for (const char* flag : {"--write-round-interval=9ms", "--write-round-interval=1s"}) {
+    EXPECT_THAT(GetError("tserver", {flag}), testing::HasSubstr("between 10ms and 100ms"));
+  }
+}
+
 TEST(DaemonOptionsTest, OffloadThreadCountFollowsTheCoresUnlessItIsGiven) {
   EXPECT_EQ(ParseFlags("tserver", {"--threads=2"})->runtime.offload_thread_count, 0);
   EXPECT_EQ(ParseFlags("tserver", {"--threads=64"})->runtime.offload_thread_count, 7);

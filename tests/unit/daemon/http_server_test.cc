@@ -49,7 +49,7 @@ class HttpServerTest : public testing::Test {
   simulation::SimulatedNode& client_node_ = world_.AddNode("client");
   const std::unique_ptr<HttpServer> server_ = *HttpServer::Listen(
       world_.AddNode("server").runtime(), kAddress,
-      [this](const HttpRequest& request, HttpResponder respond) {
+      [this](const HttpRequest& request, const PeerIdentity&, HttpResponder respond) {
         if (request.path == "/deferred") return deferred_responders_.push_back(std::move(respond));
         respond({200, request.path == "/large" ? std::string(4 * kMiB, 'x') + "end"
                                                : request.path + request.GetParameter("q")});

@@ -141,7 +141,7 @@ TEST(BalancingTest, RoundLimitsTransfersForBalanceButNotThoseForMaintenance) {
   model.AdvanceTime(5s);
   model.ResumeServer(ServerId(1));
   model.AdvanceTime(5s);
-  LeaderBalancer balancer(model.catalog, model.view, model.options, model.random);
+  LeaderBalancer balancer(model.catalog, model.view, model.ledger, model.options, model.random);
   const auto run_round = [&] {
     model.AdvanceTime(model.options.command_retry_interval);
     balancer.NoteChanges(model.view.TakeChanges());
@@ -169,7 +169,7 @@ TEST(BalancingTest, RoundLimitsTheTransfersOfAllServersTogether) {
   model.AdvanceTime(5s);
   for (uint64_t id = 1; id <= 100; ++id) model.ResumeServer(ServerId(id));
   model.AdvanceTime(5s);
-  LeaderBalancer balancer(model.catalog, model.view, model.options, model.random);
+  LeaderBalancer balancer(model.catalog, model.view, model.ledger, model.options, model.random);
   balancer.NoteChanges(model.view.TakeChanges());
   size_t transfer_count = 0;
   for (int step = 0; step < 1000; ++step) transfer_count += balancer.PlanTransfers().size();
@@ -181,7 +181,7 @@ TEST(BalancingTest, ServerThatReplacesOnlyFollowersGetsLeaderships) {
   model.AddServers(3);
   const TableId table_id = model.CreateTable("events", 30);
   const ServerId new_id = model.AddServer();
-  LeaderBalancer balancer(model.catalog, model.view, model.options, model.random);
+  LeaderBalancer balancer(model.catalog, model.view, model.ledger, model.options, model.random);
   const auto count_transfers = [&] {
     model.AdvanceTime(10s);
     balancer.NoteChanges(model.view.TakeChanges());

@@ -48,17 +48,36 @@ class SpacePlacementTest : public testing::Test {
                          model_.random};
 };
 
-TEST_F(SpacePlacementTest, LowServerGetsNoReplicasAndGivesAwayLeadershipsAndReplicas) {
+TEST_F(SpacePlacementTest, LowServerGetsNoReplicasAndGivesAwayReplicasButKeepsLeading) {
   SetCapacitiesInGib({32, 200, 200, 200});
   model_.CreateTable("shipments", 20);
   EXPECT_EQ(CountReplicas(model_, 1), 30);
   BalanceLeaders(model_);
-  EXPECT_EQ(model_.view.FindServer(ServerId(1))->leader_count, 0);
+  EXPECT_GE(model_.view.FindServer(ServerId(1))->leader_count, 10);
   BalanceReplicas(model_);
   const proto::DiskStatus disk =
       model_.view.FindServer(ServerId(1))->disk.value_or(proto::DiskStatus());
   EXPECT_EQ(disk.stored_bytes(), 17 * kGiB);
   EXPECT_EQ(BalanceReplicas(model_), 0);
+}
+
+TEST_F(SpacePlacementTest, OnlyAFullDiskMovesLeaderships) {
+  SetCapacitiesInGib({200, 200, 200, 200});
+  BalanceLeaders(model_);
+  SetCapacitiesInGib({32, 32, 200, 200});
+  EXPECT_EQ(BalanceLeaders(model_), 0);
+  SetCapacitiesInGib({30, 32, 200, 200});
+  BalanceLeaders(model_);
+  EXPECT_EQ(model_.view.FindServer(ServerId(1))->leader_count, 0);
+}
+
+TEST_F(SpacePlacementTest, ServerThatWasFullLeadsAgainWhileAllDisksAreLow) {
+  SetCapacitiesInGib({30, 32, 32, 32});
+  BalanceLeaders(model_);
+  EXPECT_EQ(model_.view.FindServer(ServerId(1))->leader_count, 0);
+  SetCapacitiesInGib({32, 32, 32, 32});
+  BalanceLeaders(model_);
+  EXPECT_GE(model_.view.FindServer(ServerId(1))->leader_count, 9);
 }
 
 TEST_F(SpacePlacementTest, RepairFillsOnlyTheSpareSpaceAndResumesWhenDisksGrow) {

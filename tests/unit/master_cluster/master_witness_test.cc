@@ -258,6 +258,28 @@ TEST(MasterWitnessTest, HealthyVerdictAfterTheRepairOfAWipedServerSurvivesTheNex
   }
 }
 
+// The other servers take the returning one as a witness again, up to 10 s later.
+TEST(MasterWitnessTest, HealthyVerdictAfterTheReturnOfAServerLasts) {
+  for (int seed = 1; seed <= 16; ++seed) {
+    SCOPED_TRACE(seed);
+    TestCluster cluster(3 + seed % 4, seed);
+    cluster.InitializeCluster();
+    ASSERT_TRUE(cluster.CreateTable(MakeCreateRequest("a", 12)).ok());
+    cluster.world.RunFor(4s);
+    // With slow syncs, heartbeats are sent during a change.
+    for (TestServer& server : cluster.tservers) server.node.executor().SetMaxWorkDelay(100ms);
+    cluster.tservers[1].node.Crash(CrashKind::kKill);
+    cluster.world.RunFor(10s + seed * 130ms);
+    seed <= 8 ? cluster.tservers[1].node.Start() : cluster.tservers[1].RestartWithEmptyDisk();
+    WaitForHealthyVerdict(cluster);
+    for (const Duration end_time = cluster.world.now() + 12s; cluster.world.now() < end_time;) {
+      cluster.world.RunFor(20ms);
+      const diagnosis::HealthSummary summary = diagnosis::AssessCluster(cluster.GetClusterStatus());
+      ASSERT_EQ(summary.CountFindings(diagnosis::FindingKind::kChangingWitnesses), 0);
+    }
+  }
+}
+
 TEST(MasterWitnessTest, ServerThatRefusedAProbeWhileJoiningSoonReplacesAMaster) {
   TestCluster cluster(2);
   cluster.InitializeCluster();

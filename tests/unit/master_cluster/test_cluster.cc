@@ -121,6 +121,7 @@ std::vector<proto::TabletLocation> TestCluster::ListLocations(const proto::Table
   std::vector<proto::TabletLocation> locations;
   proto::GetLocationsRequest request;
   request.set_table_id(table.table_id());
+  request.set_supports_splits(true);
   while (true) {
     const auto response =
         CallLeader<proto::GetLocationsResponse>(proto::METHOD_GET_LOCATIONS, request);

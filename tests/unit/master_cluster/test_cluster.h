@@ -57,6 +57,13 @@ class TestCluster final : private replication::HostObserver {
     return *std::move(result);
   }
 
+  // Ignores the responses.
+  void StartCall(const TestServer& server, proto::Method method,
+                 const google::protobuf::MessageLite& request) {
+    rpc_client_->Call<proto::EncodedMessage>({.address = server.GetAddress(), .timeout = 5s},
+                                             method, request, {}, [](const auto& /*reply*/) {});
+  }
+
   // Tries the masters in turn until one answers as the leader or refuses.
   template <typename Response>
   absl::StatusOr<Response> CallLeader(proto::Method method,

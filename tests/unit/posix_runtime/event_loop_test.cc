@@ -6,8 +6,10 @@
 #include <csignal>
 #include <functional>
 #include <latch>
+#include <thread>
 #include <vector>
 
+#include "runtime/slow_operation_log.h"
 #include "unit/posix_runtime/test_support.h"
 
 namespace nyala::posix {
@@ -37,6 +39,15 @@ TEST_F(EventLoopTest, TimersRunInDeadlineOrderAndNeverEarly) {
   executor_.ScheduleTimer(start_time + 31ms, [&] { loop_->Stop(); });
   loop_->Run();
   EXPECT_EQ(delays, (std::vector<int>{10, 20, 30}));
+}
+
+TEST_F(EventLoopTest, SlowIterationIsCounted) {
+  executor_.Post([&] {
+    std::this_thread::sleep_for(SlowOperationLog::kMinDuration);
+    executor_.Post([&] { loop_->Stop(); });
+  });
+  loop_->Run();
+  EXPECT_GE(runtime_.metrics.GetValues().at("slow_loop_iterations_total"), 1);
 }
 
 TEST_F(EventLoopTest, SelfRenewingTasksStarveNoTimer) {

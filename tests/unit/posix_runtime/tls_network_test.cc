@@ -90,7 +90,8 @@ TEST_F(TlsNetworkTest, EachRoleMayCallOnlyItsMethods) {
   const std::vector<std::vector<proto::Method>> methods_by_rank = {
       {proto::METHOD_GET, proto::METHOD_SCAN, proto::METHOD_GET_LOCATIONS},
       {proto::METHOD_WRITE},
-      {proto::METHOD_CREATE_TABLE, proto::METHOD_DROP_TABLE, proto::METHOD_CHANGE_MASTERS},
+      {proto::METHOD_CREATE_TABLE, proto::METHOD_DROP_TABLE, proto::METHOD_CHANGE_MASTERS,
+       proto::METHOD_WRITE_REPLICATED},
       {proto::METHOD_HEARTBEAT, proto::METHOD_BEGIN_COPY, proto::METHOD_FETCH_COPY,
        proto::METHOD_REPLACE_REPLICA, proto::METHOD_DELETE_REPLICAS}};
   size_t allowed_rank_count = 0;

@@ -2,6 +2,7 @@
 #include "proto/replication.pb.h"
 #include "rpc/rpc_client.h"
 #include "simulation/cluster/log_damage.h"
+#include "tserver/tablet_server_options.h"
 #include "unit/client/simulated_cluster_fixture.h"
 #include "unit/recovery/retained_directories.h"
 
@@ -13,9 +14,20 @@ using Addresses = std::vector<std::string>;
 
 constexpr int64_t kRowCount = 262'144;  // Fills a memtable.
 
-class DamagedSurvivorTest : public SimulatedClusterFixture {
+// With the default options, such narrow rows omit their fingerprints and key filters, and an extent
+// has 290 kB. With those parts it has 1.7 MB.
+enum class Layout { kDefault, kStoredFingerprints };
+
+class DamagedSurvivorTest : public SimulatedClusterFixture,
+                            public testing::WithParamInterface<Layout> {
  protected:
   DamagedSurvivorTest() : SimulatedClusterFixture(/*tserver_count=*/8) {}
+
+  static bool HasDefaultLayout() { return GetParam() == Layout::kDefault; }
+
+  void ConfigureTabletServer(tserver::TabletServerOptions& options) const override {
+    if (!HasDefaultLayout()) options.storage.segment.min_derived_row_count = UINT32_MAX;
+  }
 
   // Flushes `rows_` into one extent on each server of a tablet.
   void CreateFlushedTablet(uint32_t replication_factor) {
@@ -131,7 +143,8 @@ class DamagedSurvivorTest : public SimulatedClusterFixture {
       const std::string directory = "/data/current/extents/";
       disk.FlipBit(directory + disk.ListDirectory(directory)->back(), 400'000);
     }
-    world().RunFor(1s);
+    // Within 1 s, a scrub would find the damage in the smaller extent, and a copy would repair it.
+    if (!has_damaged_new_rows || !HasDefaultLayout()) world().RunFor(1s);
     for (const std::string& address : lost_servers_) GetNode(address).Crash(CrashKind::kKill);
     world().RunFor(5s);
     GetNode(survivors_[1]).Start();
@@ -142,7 +155,8 @@ class DamagedSurvivorTest : public SimulatedClusterFixture {
   // survivor has a checksum mismatch in other rows.
   void LoseMajorityWithIntermittentBlocks(uint64_t failure_percent) {
     LoseMajorityWithALaggingSurvivor();
-    DamageExtent(survivors_[0], 20'000);
+    // In the default layout, the failing blocks include the directories of the first stripe.
+    DamageExtent(survivors_[0], HasDefaultLayout() ? 280'000 : 20'000);
     GetNode(survivors_[1])
         .disk()
         .SetReadFault([this, failure_percent, failing_path = GetExtentPath(survivors_[1])](
@@ -203,21 +217,24 @@ class DamagedSurvivorTest : public SimulatedClusterFixture {
   std::vector<std::string> damaged_files_;
 };
 
-TEST_F(DamagedSurvivorTest, SoleSurvivorWithAChecksumMismatchIsReplicated) {
+INSTANTIATE_TEST_SUITE_P(Layouts, DamagedSurvivorTest,
+                         testing::Values(Layout::kDefault, Layout::kStoredFingerprints));
+
+TEST_P(DamagedSurvivorTest, SoleSurvivorWithAChecksumMismatchIsReplicated) {
   LoseMajority(/*replication_factor=*/3);
   DamageExtent(survivors_[0], 50'000);
   ASSERT_EQ(RecoverTablet().refusal, "");
   CheckNewWriteOutlivesTheSurvivor();
 }
 
-TEST_F(DamagedSurvivorTest, SoleSurvivorWithAReadErrorIsReplicated) {
+TEST_P(DamagedSurvivorTest, SoleSurvivorWithAReadErrorIsReplicated) {
   LoseMajority(/*replication_factor=*/3);
   MakeByteUnreadable(survivors_[0], 50'000);
   ASSERT_EQ(RecoverTablet().refusal, "");
   CheckNewWriteOutlivesTheSurvivor();
 }
 
-TEST_F(DamagedSurvivorTest, SurvivorsWithDifferentReadErrorsAreJoinedOnceThoseHaveLasted) {
+TEST_P(DamagedSurvivorTest, SurvivorsWithDifferentReadErrorsAreJoinedOnceThoseHaveLasted) {
   LoseMajority(/*replication_factor=*/5);
   MakeByteUnreadable(survivors_[0], 50'000);
   MakeByteUnreadable(survivors_[1], 150'000);
@@ -230,7 +247,7 @@ TEST_F(DamagedSurvivorTest, SurvivorsWithDifferentReadErrorsAreJoinedOnceThoseHa
   EXPECT_EQ(ReadRetainedFiles().size(), 1);
 }
 
-TEST_F(DamagedSurvivorTest, JoinOutlastsATransientReadErrorOnTheOtherSurvivor) {
+TEST_P(DamagedSurvivorTest, JoinOutlastsATransientReadErrorOnTheOtherSurvivor) {
   LoseMajorityWithTransientReadError(/*is_on_source=*/false);
   const TabletRecoveryResult result = RecoverTablet();
   ASSERT_EQ(result.refusal, "");
@@ -238,7 +255,7 @@ TEST_F(DamagedSurvivorTest, JoinOutlastsATransientReadErrorOnTheOtherSurvivor) {
   EXPECT_TRUE(client().ScanSorted().value() == rows_);
 }
 
-TEST_F(DamagedSurvivorTest, JoinThatATransientReadErrorDefeatsChangesNoFile) {
+TEST_P(DamagedSurvivorTest, JoinThatATransientReadErrorDefeatsChangesNoFile) {
   LoseMajorityWithTransientReadError(/*is_on_source=*/true);
   const TabletRecoveryResult result = RecoverTablet();
   ASSERT_EQ(result.refusal, "");
@@ -249,7 +266,7 @@ TEST_F(DamagedSurvivorTest, JoinThatATransientReadErrorDefeatsChangesNoFile) {
   EXPECT_TRUE(IsFileRetained(damaged_files_[1]));
 }
 
-TEST_F(DamagedSurvivorTest, UnreadableBlocksOfASurvivorShareOneTimeout) {
+TEST_P(DamagedSurvivorTest, UnreadableBlocksOfASurvivorShareOneTimeout) {
   LoseMajority(/*replication_factor=*/5);
   for (const std::string& address : survivors_) {
     GetNode(address).disk().SetReadFault(
@@ -264,7 +281,7 @@ TEST_F(DamagedSurvivorTest, UnreadableBlocksOfASurvivorShareOneTimeout) {
   EXPECT_EQ(ReadRetainedFiles().size(), 1);
 }
 
-TEST_F(DamagedSurvivorTest, SurvivorWhosePersistentReadErrorOverlapsIsRetained) {
+TEST_P(DamagedSurvivorTest, SurvivorWhosePersistentReadErrorOverlapsIsRetained) {
   LoseMajority(/*replication_factor=*/5);
   for (const std::string& address : survivors_) MakeByteUnreadable(address, 50'000);
   const TabletRecoveryResult result = RecoverTablet(/*max_attempt_count=*/70);
@@ -273,7 +290,7 @@ TEST_F(DamagedSurvivorTest, SurvivorWhosePersistentReadErrorOverlapsIsRetained) 
   EXPECT_EQ(ReadRetainedFiles().size(), 1);
 }
 
-TEST_F(DamagedSurvivorTest, JoinIsRepeatedAfterAPowerLoss) {
+TEST_P(DamagedSurvivorTest, JoinIsRepeatedAfterAPowerLoss) {
   LoseMajority(/*replication_factor=*/5);
   DamageExtent(survivors_[0], 50'000);
   DamageExtent(survivors_[1], 150'000);
@@ -293,7 +310,7 @@ TEST_F(DamagedSurvivorTest, JoinIsRepeatedAfterAPowerLoss) {
   EXPECT_TRUE(client().ScanSorted().value() == rows_);
 }
 
-TEST_F(DamagedSurvivorTest, SurvivorWhoseDamageOverlapsIsRetained) {
+TEST_P(DamagedSurvivorTest, SurvivorWhoseDamageOverlapsIsRetained) {
   LoseMajority(/*replication_factor=*/5);
   const std::string files[] = {DamageExtent(survivors_[0], 50'000),
                                DamageExtent(survivors_[1], 50'001)};
@@ -308,7 +325,7 @@ TEST_F(DamagedSurvivorTest, SurvivorWhoseDamageOverlapsIsRetained) {
               std::vector{files[result.survivor_address == survivors_[0] ? 1 : 0]});
 }
 
-TEST_F(DamagedSurvivorTest, TabletThatIsRebuiltDuringReadErrorsHasAllRowsOnceTheyEnd) {
+TEST_P(DamagedSurvivorTest, TabletThatIsRebuiltDuringReadErrorsHasAllRowsOnceTheyEnd) {
   LoseMajorityWithALaggingSurvivor();
   MakeExtentsUnreadable(survivors_[0]);
   ASSERT_EQ(RecoverTablet(/*max_attempt_count=*/6).refusal, "");
@@ -320,14 +337,14 @@ TEST_F(DamagedSurvivorTest, TabletThatIsRebuiltDuringReadErrorsHasAllRowsOnceThe
   EXPECT_TRUE(client().ScanSorted().value() == rows_);
 }
 
-TEST_F(DamagedSurvivorTest, OlderIntactSurvivorRepairsAPersistentReadError) {
+TEST_P(DamagedSurvivorTest, OlderIntactSurvivorRepairsAPersistentReadError) {
   LoseMajorityWithALaggingSurvivor();
   MakeByteUnreadable(survivors_[0], 50'000);
   ASSERT_EQ(RecoverTablet().refusal, "");
   EXPECT_TRUE(client().ScanSorted().value() == rows_);
 }
 
-TEST_F(DamagedSurvivorTest, OlderIntactSurvivorRepairsAChecksumMismatch) {
+TEST_P(DamagedSurvivorTest, OlderIntactSurvivorRepairsAChecksumMismatch) {
   LoseMajorityWithALaggingSurvivor();
   DamageExtent(survivors_[0], 50'000);
   const TabletRecoveryResult result = RecoverTablet(/*max_attempt_count=*/6);
@@ -338,7 +355,7 @@ TEST_F(DamagedSurvivorTest, OlderIntactSurvivorRepairsAChecksumMismatch) {
   EXPECT_TRUE(client().ScanSorted().value() == rows_);
 }
 
-TEST_F(DamagedSurvivorTest, MostRecentSurvivorIsChosenAlthoughItsIndexIsUnreadable) {
+TEST_P(DamagedSurvivorTest, MostRecentSurvivorIsChosenAlthoughItsIndexIsUnreadable) {
   LoseMajorityWithALaggingSurvivor();
   // No join repairs a segment's index, which ends its extent.
   const std::string path = GetExtentPath(survivors_[0]);
@@ -352,7 +369,7 @@ TEST_F(DamagedSurvivorTest, MostRecentSurvivorIsChosenAlthoughItsIndexIsUnreadab
   EXPECT_TRUE(IsFileRetained(intact_file));
 }
 
-TEST_F(DamagedSurvivorTest, FailedJoinKeepsTheNewestWritesAndTheOlderIntactSurvivor) {
+TEST_P(DamagedSurvivorTest, FailedJoinKeepsTheNewestWritesAndTheOlderIntactSurvivor) {
   LoseMajorityWithALaggingSurvivor(/*has_damaged_new_rows=*/true);
   const std::string intact_file = ReadExtentFile(survivors_[1]);
   ASSERT_EQ(RecoverTablet(/*max_attempt_count=*/6).refusal, "");
@@ -365,7 +382,7 @@ TEST_F(DamagedSurvivorTest, FailedJoinKeepsTheNewestWritesAndTheOlderIntactSurvi
 }
 
 // The request is that of a master of release 0.4.0, which does not set `retains_replica`.
-TEST_F(DamagedSurvivorTest, FailedJoinIsRefusedUnlessTheOtherSurvivorRetainsItsReplica) {
+TEST_P(DamagedSurvivorTest, FailedJoinIsRefusedUnlessTheOtherSurvivorRetainsItsReplica) {
   LoseMajorityWithALaggingSurvivor(/*has_damaged_new_rows=*/true);
   proto::RecoverReplicasRequest request;
   request.add_tablet_ids(LocateId(0).tablet_id);
@@ -392,7 +409,7 @@ TEST_F(DamagedSurvivorTest, FailedJoinIsRefusedUnlessTheOtherSurvivorRetainsItsR
   EXPECT_EQ(client().GetAmount(kRowCount), 7);
 }
 
-TEST_F(DamagedSurvivorTest, RetainedReplicaOutlivesTheOnlyReplicaOfTheRebuiltTablet) {
+TEST_P(DamagedSurvivorTest, RetainedReplicaOutlivesTheOnlyReplicaOfTheRebuiltTablet) {
   LoseMajorityWithALaggingSurvivor();
   const uint64_t tablet_id = LocateId(0).tablet_id;
   const std::string intact_file = ReadExtentFile(survivors_[1]);
@@ -410,7 +427,7 @@ TEST_F(DamagedSurvivorTest, RetainedReplicaOutlivesTheOnlyReplicaOfTheRebuiltTab
   EXPECT_EQ(ReadRetainedReplica(node.disk(), path, tablet_id).checkpoint->extents_size(), 1);
 }
 
-TEST_F(DamagedSurvivorTest, RetentionSurvivesAPowerLossBeforeEachDiskOperation) {
+TEST_P(DamagedSurvivorTest, RetentionSurvivesAPowerLossBeforeEachDiskOperation) {
   LoseMajorityWithALaggingSurvivor();
   const uint64_t tablet_id = LocateId(0).tablet_id;
   const std::string intact_file = ReadExtentFile(survivors_[1]);
@@ -446,7 +463,7 @@ TEST_F(DamagedSurvivorTest, RetentionSurvivesAPowerLossBeforeEachDiskOperation) 
   }
 }
 
-TEST_F(DamagedSurvivorTest, SupersededReplicaStaysWhileItsDiskIsFull) {
+TEST_P(DamagedSurvivorTest, SupersededReplicaStaysWhileItsDiskIsFull) {
   LoseMajorityWithALaggingSurvivor();
   const std::string intact_file = ReadExtentFile(survivors_[1]);
   simulation::SimulatedNode& node = GetNode(survivors_[1]);
@@ -459,7 +476,7 @@ TEST_F(DamagedSurvivorTest, SupersededReplicaStaysWhileItsDiskIsFull) {
   EXPECT_TRUE(IsFileRetained(intact_file));
 }
 
-TEST_F(DamagedSurvivorTest, CorruptQuarantinedReplicaIsJoinedWithAnOlderSurvivor) {
+TEST_P(DamagedSurvivorTest, CorruptQuarantinedReplicaIsJoinedWithAnOlderSurvivor) {
   LoseMajorityWithALaggingSurvivor();
   DamageExtent(survivors_[0], 50'000);
   QuarantineServer(survivors_[0]);
@@ -469,7 +486,7 @@ TEST_F(DamagedSurvivorTest, CorruptQuarantinedReplicaIsJoinedWithAnOlderSurvivor
   EXPECT_TRUE(client().ScanSorted().value() == rows_);
 }
 
-TEST_F(DamagedSurvivorTest, QuarantinedReplicaWithAMissingFileKeepsTheRowsOfItsLog) {
+TEST_P(DamagedSurvivorTest, QuarantinedReplicaWithAMissingFileKeepsTheRowsOfItsLog) {
   LoseMajorityWithALaggingSurvivor();
   ASSERT_THAT(GetNode(survivors_[0]).disk().Remove(GetExtentPath(survivors_[0])), IsOk());
   QuarantineServer(survivors_[0]);
@@ -480,7 +497,7 @@ TEST_F(DamagedSurvivorTest, QuarantinedReplicaWithAMissingFileKeepsTheRowsOfItsL
   EXPECT_TRUE(absl::IsDataLoss(client().GetRows({0}, 5s).status()));
 }
 
-TEST_F(DamagedSurvivorTest, RecoveryOutlastsAFullDiskOnTheSource) {
+TEST_P(DamagedSurvivorTest, RecoveryOutlastsAFullDiskOnTheSource) {
   LoseMajorityWithALaggingSurvivor();
   DamageExtent(survivors_[0], 50'000);
   simulation::SimulatedDisk& disk = GetNode(survivors_[0]).disk();
@@ -496,32 +513,32 @@ TEST_F(DamagedSurvivorTest, RecoveryOutlastsAFullDiskOnTheSource) {
   EXPECT_TRUE(client().ScanSorted().value() == rows_);
 }
 
-TEST_F(DamagedSurvivorTest, JoinReadsBlocksThatFailMostReads) {
+TEST_P(DamagedSurvivorTest, JoinReadsBlocksThatFailMostReads) {
   LoseMajorityWithIntermittentBlocks(/*failure_percent=*/95);
   ASSERT_EQ(RecoverTablet().refusal, "");
   EXPECT_TRUE(client().ScanSorted().value() == rows_);
 }
 
-TEST_F(DamagedSurvivorTest, ManyRarelyReadableBlocksDoNotPreventTheRecovery) {
+TEST_P(DamagedSurvivorTest, ManyRarelyReadableBlocksDoNotPreventTheRecovery) {
   LoseMajorityWithIntermittentBlocks(/*failure_percent=*/99);
   ASSERT_EQ(RecoverTablet().refusal, "");
   EXPECT_TRUE(client().ScanSorted().value() == rows_);
 }
 
-TEST_F(DamagedSurvivorTest, LaggingIntactReplicaRestoresTheDamagedOnes) {
+TEST_P(DamagedSurvivorTest, LaggingIntactReplicaRestoresTheDamagedOnes) {
   DamageAllButALaggingReplica();
   world().RunFor(60s);
   EXPECT_TRUE(client().ScanSorted().value() == rows_);
 }
 
-TEST_F(DamagedSurvivorTest, MajorityOfADamagedAndALaggingReplicaCommitsAndRepairs) {
+TEST_P(DamagedSurvivorTest, MajorityOfADamagedAndALaggingReplicaCommitsAndRepairs) {
   DamageAllButALaggingReplica(/*restarted_count=*/1);
   ASSERT_THAT(client().Write(Operation::kUpsert, {rows_.emplace_back(2 * kRowCount, 7)}), IsOk());
   world().RunFor(20s);
   EXPECT_TRUE(client().ScanSorted().value() == rows_);
 }
 
-TEST_F(DamagedSurvivorTest, SecondRecoveryVerifiesTheSurvivorAgain) {
+TEST_P(DamagedSurvivorTest, SecondRecoveryVerifiesTheSurvivorAgain) {
   LoseMajority(/*replication_factor=*/5);
   ASSERT_EQ(RecoverTablet().refusal, "");
   world().RunFor(120s);

@@ -4,7 +4,6 @@
 #include "proto/replica_storage.pb.h"
 #include "unit/replication/list_cluster.h"
 #include "unit/replication/scenario_steps.h"
-#include "unit/timing_dependent_check.h"
 
 namespace nyala::replication {
 namespace {
@@ -20,6 +19,16 @@ void StartMoves(ListCluster& cluster, size_t old_server, size_t new_server) {
   const ServerId old_server_id = cluster.GetHost(old_server).GetServerId();
   for (const TabletId tablet_id : cluster.tablet_ids()) {
     ASSERT_TRUE(cluster.ReplaceReplica(tablet_id, old_server_id, new_server).ok());
+  }
+}
+
+// Proposes incompressible commands of 1 KiB, which are stored only in the log and in extents.
+void AppendToExtents(ListCluster& cluster, TabletId tablet_id, uint64_t byte_count) {
+  for (uint64_t proposed_bytes = 0; proposed_bytes < byte_count; proposed_bytes += kKiB) {
+    std::string command(kKiB, '\0');
+    for (char& byte : command) byte = static_cast<char>(cluster.world().random().GenerateUint64());
+    ASSERT_TRUE(cluster.GetLeader(tablet_id).Propose(SharedBuffer("<extent only>" + command)).ok());
+    cluster.world().RunFor(10ms);
   }
 }
 
@@ -113,6 +122,26 @@ TEST(CopyTest, LearnerCatchesUpWithWritesThatAreFasterThanItsLink) {
   EXPECT_TRUE(WaitForConvergence(cluster));
 }
 
+// The leader applies further entries during each read of its log.
+TEST(CopyTest, CatchUpReadsNoEntryThatIsAppliedDuringItsLastRead) {
+  ListCluster cluster(4, MakeSlowCopyOptions());
+  cluster.CreateTablets(1);
+  cluster.AppendToAll(10);
+  StartMoves(cluster, 2, 3);
+  const simulation::SimulatedWorld& world = cluster.world();
+  cluster.GetNode(0).executor().SetMaxWorkDelay(50ms);
+  int read_count = 0;
+  for (int64_t entry_count = 0; !cluster.GetHost(2).ListTablets().empty();) {
+    ASSERT_LT(world.now(), 30s);
+    ASSERT_TRUE(cluster.GetLeader(kTablet).Propose(SharedBuffer("<extent only>")).ok());
+    cluster.world().RunFor(1ms);
+    const int64_t total_count = cluster.GetCounter("entries_read_from_log_total");
+    if (std::exchange(entry_count, total_count) != total_count) ++read_count;
+  }
+  EXPECT_EQ(read_count, 1);
+  EXPECT_TRUE(WaitForConvergence(cluster));
+}
+
 HostOptions MakeRepeatedCopyOptions(uint64_t max_log_bytes) {
   return {.log_file_bytes = 8 * kKiB,
           .max_log_bytes = max_log_bytes,
@@ -138,11 +167,84 @@ TEST(CopyTest, RepeatedCopiesGainOnWritesThatOutrunTheLog) {
   ExpectRepeatedCopiesToGain(cluster, 200s, prefix);
 }
 
-TEST(CopyTest, KnownIssueRepeatedCopiesDoNotGainOnAGrowingState) {
+// The state of a list grows with each command, and exceeds what the link carries in an RPC timeout.
+TEST(CopyTest, CopyOfAGrowingStateGainsOnTheWrites) {
   ListCluster cluster(4, MakeRepeatedCopyOptions(64 * kKiB));
   cluster.CreateTablets(1);
   cluster.AppendToAll(1000);
-  RunTimingDependentCheck([&] { ExpectRepeatedCopiesToGain(cluster, 60s, /*prefix=*/""); });
+  ASSERT_NO_FATAL_FAILURE(MoveUnderWritesThatAreFasterThanTheLink(cluster, 60s));
+  EXPECT_EQ(cluster.GetCounter("copy_failures_total"), 0);
+  EXPECT_GT(cluster.GetCounter("catch_up_throttled_rounds_total"), 0);
+  EXPECT_TRUE(WaitForConvergence(cluster));
+}
+
+// A tablet of 40 extents, whose copy to server 3 takes 10 s and has received most of them.
+class InterruptedCopyTest : public testing::Test {
+ protected:
+  static constexpr int64_t kExtentBytes = 16 * kKiB;
+  static constexpr int64_t kTabletBytes = 40 * kExtentBytes;
+
+  void SetUp() override {
+    cluster_.CreateTablets(1);
+    for (int64_t bytes = 0; bytes < kTabletBytes; bytes += kExtentBytes) {
+      std::string command = absl::StrCat("<extent only>", bytes);
+      command.resize(kExtentBytes);
+      ASSERT_TRUE(cluster_.GetLeader(kTablet).Propose(SharedBuffer(command)).ok());
+      cluster_.world().RunFor(300ms);
+      for (size_t server = 0; server < 3; ++server)
+        GetReplica(cluster_, server).RequestCheckpoint();
+      cluster_.world().RunFor(100ms);
+    }
+    StartMoves(cluster_, 2, 3);
+    ASSERT_TRUE(
+        cluster_.world().RunUntil([&] { return GetReceivedBytes() > kTabletBytes * 3 / 4; }));
+  }
+
+  int64_t GetReceivedBytes() { return cluster_.GetCounter("copy_bytes_received_total"); }
+
+  void WaitForMove() {
+    ASSERT_TRUE(
+        cluster_.world().RunUntil([&] { return cluster_.FindList(3, kTablet) != nullptr; }, 30s));
+    EXPECT_EQ(cluster_.GetCounter("replacements_cancelled_total"), 0);
+    std::string bytes;
+    for (const storage::ExtentRef& extent : cluster_.FindList(3, kTablet)->extents()) {
+      std::string extent_bytes(extent->location().size, '\0');
+      ASSERT_TRUE(extent->Read(0, extent_bytes, CacheMode::kRandom).ok());
+      EXPECT_TRUE(extent_bytes.starts_with(absl::StrCat("<extent only>", bytes.size())));
+      bytes += extent_bytes;
+    }
+    EXPECT_EQ(std::ssize(bytes), kTabletBytes);
+  }
+
+  ListCluster cluster_{5,
+                       {.copy_bytes_per_second = 64 * kKiB,
+                        .copy_chunk_bytes = 4 * kKiB,
+                        .max_bytes_per_copy = 8 * kKiB}};
+};
+
+TEST_F(InterruptedCopyTest, ResumesWithinAnExtentAfterAPartition) {
+  cluster_.world().network().Partition({"server3"});
+  cluster_.world().RunFor(3s);
+  cluster_.world().network().Heal();
+  ASSERT_NO_FATAL_FAILURE(WaitForMove());
+  EXPECT_EQ(GetReceivedBytes(), kTabletBytes);
+}
+
+TEST_F(InterruptedCopyTest, ResumesAfterARestartOfAllSources) {
+  RestartAfterPowerLoss(cluster_, {0, 1, 2});
+  ASSERT_NO_FATAL_FAILURE(WaitForMove());
+  EXPECT_GT(cluster_.GetCounter("copy_failures_total"), 0);
+  EXPECT_LT(GetReceivedBytes(), kTabletBytes + 3 * kExtentBytes);
+  ASSERT_TRUE(WaitForConvergence(cluster_));
+  RestartAfterPowerLoss(cluster_, {3});
+  EXPECT_TRUE(WaitForConvergence(cluster_));
+  EXPECT_EQ(cluster_.GetCounter("corrupt_replicas_total"), 0);
+}
+
+TEST_F(InterruptedCopyTest, TakesAnotherSourceIfTheFirstDoesNotReturn) {
+  cluster_.GetNode(2).Crash(CrashKind::kPowerLoss);
+  ASSERT_NO_FATAL_FAILURE(WaitForMove());
+  EXPECT_GT(cluster_.GetCounter("copy_failures_total"), 0);
 }
 
 TEST(CopyTest, WritesToAnotherTabletDoNotMakeACopyRepeat) {
@@ -259,23 +361,67 @@ TEST(CopyTest, StuckCopyPinsTheLogOnlyUpToTwiceItsLimit) {
   cluster.AppendToAll(1);
   StartMoves(cluster, 2, 3);
   cluster.world().RunFor(1s);
-  uint64_t proposed_bytes = 0;
-  const auto fill_log = [&](uint64_t total_bytes) {
-    for (; proposed_bytes < total_bytes; proposed_bytes += kKiB) {
-      std::string command(kKiB, '\0');
-      for (char& byte : command)
-        byte = static_cast<char>(cluster.world().random().GenerateUint64());
-      ASSERT_TRUE(cluster.GetLeader(kTablet).Propose(SharedBuffer("<extent only>" + command)).ok());
-      cluster.world().RunFor(10ms);
-    }
-  };
   const raft::Log& log = GetReplica(cluster, 0).group().log();
   const LogIndex pinned_index = log.base_index();
-  fill_log(kMaxLogBytes * 3 / 2);
+  AppendToExtents(cluster, kTablet, kMaxLogBytes * 3 / 2);
   EXPECT_EQ(log.base_index(), pinned_index);
-  fill_log(kMaxLogBytes * 5 / 2);
+  AppendToExtents(cluster, kTablet, kMaxLogBytes);
   EXPECT_GT(log.base_index(), pinned_index);
   EXPECT_EQ(cluster.FindList(3, kTablet), nullptr);
+}
+
+TEST(CopyTest, CopyPinsNoEntryThatOnlyTheLostVoterNeeds) {
+  constexpr uint64_t kMaxLogBytes = 64 * kKiB;
+  ListCluster cluster(4, {.log_file_bytes = 4 * kKiB,
+                          .max_log_bytes = kMaxLogBytes,
+                          .copy_bytes_per_second = 2 * kKiB,
+                          .copy_chunk_bytes = 512});
+  cluster.CreateTablets(1);
+  const ServerId lost_id = cluster.GetHost(2).GetServerId();
+  cluster.GetNode(2).Pause();
+  const raft::Group& group = GetReplica(cluster, 0).group();
+  AppendToExtents(cluster, kTablet, kMaxLogBytes / 2);
+  const LogIndex last_missed_index = group.log().last_index();
+  ASSERT_LT(group.log().base_index(), last_missed_index / 2);
+
+  ASSERT_TRUE(cluster.ReplaceReplica(kTablet, lost_id, 3).ok());
+  cluster.world().RunFor(1s);
+  AppendToExtents(cluster, kTablet, kMaxLogBytes * 5 / 4);
+  ASSERT_TRUE(group.HasCopyInProgress());
+  EXPECT_EQ(group.log().base_index(), last_missed_index);
+
+  ASSERT_TRUE(cluster.world().RunUntil(
+      [&] { return cluster.GetCounter("replacements_finished_total") == 1; }));
+  EXPECT_EQ(cluster.GetCounter("copies_installed_total"), 1);
+}
+
+// Returns the number of copies that are installed up to that of the last of nine tablets. The
+// others have 8 KiB each, and each copy has one tablet.
+int64_t CountCopiesUntilLastTablet(uint64_t last_tablet_bytes) {
+  ListCluster cluster(4, {.copy_bytes_per_second = 16 * kKiB,
+                          .max_concurrent_copies = 1,
+                          .max_bytes_per_copy = 4 * kKiB});
+  cluster.CreateTablets(9);
+  const TabletId last_tablet_id = cluster.tablet_ids().back();
+  for (const TabletId tablet_id : cluster.tablet_ids()) {
+    AppendToExtents(cluster, tablet_id, tablet_id == last_tablet_id ? last_tablet_bytes : 8 * kKiB);
+    cluster.world().RunFor(1s);
+    for (size_t server = 0; server < 3; ++server) {
+      cluster.GetHost(server).FindReplica(tablet_id)->RequestCheckpoint();
+    }
+  }
+  cluster.world().RunFor(1s);
+  StartMoves(cluster, 2, 3);
+  EXPECT_TRUE(
+      cluster.world().RunUntil([&] { return cluster.FindList(3, last_tablet_id) != nullptr; }));
+  const int64_t copy_count = cluster.GetCounter("copies_installed_total");
+  EXPECT_TRUE(WaitForConvergence(cluster));
+  return copy_count;
+}
+
+TEST(CopyTest, TabletThatIsLargerThanAllOthersTogetherIsCopiedFirst) {
+  EXPECT_EQ(CountCopiesUntilLastTablet(80 * kKiB), 1);
+  EXPECT_EQ(CountCopiesUntilLastTablet(20 * kKiB), 7);
 }
 
 TEST(CopyTest, StuckCopyPinsOtherRecordsOnlyWhileTheDiskHasSpareSpace) {

@@ -56,5 +56,33 @@ TEST(DamageTest, RunningLeaderReplacesItsDamagedLogByCheckpoints) {
   EXPECT_FALSE(cluster.GetHost(0).HasQuarantinedData());
 }
 
+TEST(DamageTest, CheckpointsEndWhileACopyPinsADamagedLog) {
+  // One checkpoint of every tablet exceeds a log file, and so makes the next release due.
+  ListCluster cluster(
+      5, {.log_file_bytes = 1 * kKiB, .copy_bytes_per_second = 1, .copy_chunk_bytes = 1});
+  cluster.CreateTablets(30);
+  cluster.CreateTablet({0, 1, 3});
+  cluster.world().RunFor(1s);
+  cluster.AppendToAll(1);
+  ASSERT_TRUE(
+      cluster.ReplaceReplica(cluster.tablet_ids().back(), cluster.GetHost(3).GetServerId(), 4)
+          .ok());
+  cluster.world().RunFor(1s);
+  cluster.GetNode(2).Crash(CrashKind::kKill);
+  cluster.AppendToAll(10);
+  auto& disk = cluster.GetNode(0).disk();
+  for (const auto& [path, bytes] : disk.SaveImage().files) {
+    if (!path.ends_with(".wal")) continue;
+    for (uint64_t position = 600; position < bytes.size(); position += 16)
+      disk.FlipBit(path, 8 * position);
+  }
+  cluster.GetNode(2).Start();
+  cluster.world().RunFor(5s);
+  ASSERT_GT(cluster.GetCounter("damaged_log_reads_total"), 0);
+  const int64_t synced_bytes = cluster.GetCounter("wal_synced_bytes_total");
+  cluster.world().RunFor(2s);
+  EXPECT_LT(cluster.GetCounter("wal_synced_bytes_total") - synced_bytes, 100 * kKiB);
+}
+
 }  // namespace
 }  // namespace nyala::replication

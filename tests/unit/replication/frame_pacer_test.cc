@@ -52,5 +52,20 @@ TEST(FramePacerTest, ServersPaceFramesOnlyWhileTheirLinksQueue) {
   EXPECT_EQ(cluster.GetCounter("elections_started_total"), 3);
 }
 
+TEST(FramePacerTest, EntriesThatArriveDuringASyncShareAFrame) {
+  constexpr int kEntryCount = 2000;
+  ListCluster cluster(3);
+  cluster.CreateTablets(1);
+  cluster.AppendToAll(1);
+  Replica& leader = cluster.GetLeader(cluster.tablet_ids().front());
+  const int64_t earlier_count = cluster.GetCounter("peer_frames_sent_total");
+  for (int index = 0; index < kEntryCount; ++index) {
+    ASSERT_TRUE(leader.Propose(SharedBuffer(std::to_string(index))).ok());
+    cluster.world().RunFor(20us);
+  }
+  EXPECT_TRUE(cluster.world().RunUntil([&] { return cluster.HasConverged(); }));
+  EXPECT_LT(cluster.GetCounter("peer_frames_sent_total") - earlier_count, kEntryCount / 2);
+}
+
 }  // namespace
 }  // namespace nyala::replication

@@ -5,6 +5,7 @@
 #include "unit/replication/scenario_steps.h"
 #include "wal/damaged_log.h"
 #include "wal/log_builder.h"
+#include "wal/log_replay.h"
 
 namespace nyala::replication {
 namespace {
@@ -126,6 +127,24 @@ TEST_F(LogRebuildTest, ReplicasWithoutACheckpointAreCopied) {
   cluster_.world().RunFor(5s);
   EXPECT_TRUE(cluster_.HasConverged());
   EXPECT_FALSE(HasDamagedLog());
+}
+
+TEST_F(LogRebuildTest, DestroyedEndOfAnUnusedRebuiltLogIsNoTornWrite) {
+  AppendLargeCommand();
+  DestroyLargeCommand();
+  node_.Start();
+  node_.Crash(CrashKind::kPowerLoss);
+  DiskImage image = node_.disk().SaveImage();
+  std::string& contents = image.files.at(kFirstLogPath);
+  std::fill(contents.begin() + 1 * kKiB, contents.end(), '\0');
+  simulation::SimulatedDisk& disk = cluster_.world().AddNode("reader").disk();
+  disk.RestoreImage(image);
+
+  const auto ignore_record = [](wal::RecordLocation /*location*/, std::string_view /*record*/) {
+    return absl::OkStatus();
+  };
+  const wal::LogDirectory directory(disk, kLogDirectory);
+  EXPECT_EQ(wal::ReplayLog(directory, ignore_record).status().code(), absl::StatusCode::kDataLoss);
 }
 
 TEST_F(LogRebuildTest, UnreadableBlockCostsNoReplica) {

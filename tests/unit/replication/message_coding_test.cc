@@ -3,6 +3,10 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include <algorithm>
+#include <string>
+#include <vector>
+
 namespace nyala::replication {
 namespace {
 
@@ -43,6 +47,28 @@ RC_GTEST_PROP(MessageCodingTest, AppendRoundTripsAndRejectsTruncation,
       SharedBuffer(bytes.substr(0, *rc::gen::inRange<size_t>(1, bytes.size())))};
   RC_ASSERT(!truncated.ReadNext(decoded_header, decoded));
   RC_ASSERT(!truncated.ok());
+}
+
+TEST(MessageCodingTest, EntriesOfTheLastMessagesStayValid) {
+  constexpr size_t kValidCount = MessageReader::kValidMessageCount;
+  std::vector<std::string> encoded_messages;
+  std::string frame;
+  for (size_t index = 0; index < 3 * kValidCount; ++index) {
+    const std::vector<raft::Entry> entries(
+        index % 5,
+        {.payload = SharedBuffer(std::to_string(index)), .type = raft::EntryType::kCommand});
+    frame += encoded_messages.emplace_back(Encode({}, raft::AppendRequest{.entries = entries}));
+  }
+
+  MessageReader reader{SharedBuffer(frame)};
+  MessageHeader header;
+  std::vector<raft::Message> messages(encoded_messages.size());
+  for (size_t count = 1; count <= messages.size(); ++count) {
+    ASSERT_TRUE(reader.ReadNext(header, messages[count - 1]));
+    for (size_t index = count - std::min(count, kValidCount); index < count; ++index) {
+      EXPECT_EQ(Encode({}, messages[index]), encoded_messages[index]) << index << " of " << count;
+    }
+  }
 }
 
 TEST(MessageCodingTest, RejectsAConfigurationEntryWithoutVoters) {

@@ -71,6 +71,33 @@ class SchedulerTest : public testing::Test {
   int running_count_ = 0;
 };
 
+TEST_F(SchedulerTest, FlushWritesDelayOtherWritesButDoNotWaitForThem) {
+  scheduler_.RecordLogSync(1ms, 4 * kKiB);
+  const MonotonicTime now = GetTime();
+  const uint64_t rate = scheduler_.GetBytesPerSecond(PacedResource::kDiskWrites);
+  scheduler_.ReserveBytes(PacedResource::kDiskWrites, rate);
+  EXPECT_EQ(scheduler_.ReserveBytes(PacedResource::kFlushWrites, rate), now);
+  EXPECT_GT(scheduler_.ReserveBytes(PacedResource::kFlushWrites, 0), now + 900ms);
+  EXPECT_GT(scheduler_.ReserveBytes(PacedResource::kDiskWrites, 0), now + 1900ms);
+}
+
+TEST_F(SchedulerTest, DiskIsContendedForAWhileAfterASlowSyncIfTheLogIsWritten) {
+  scheduler_.RecordLogSync(1ms, 4 * kKiB);
+  EXPECT_EQ(scheduler_.GetDiskContention(), DiskContention::kNone);
+  scheduler_.RecordLogSync(50ms, 4 * kKiB);
+  EXPECT_EQ(scheduler_.GetDiskContention(), DiskContention::kSlowSyncs);
+  scheduler_.RunOnWorker(
+      SchedulingGroup::kRepair, [] {}, nullptr);
+  EXPECT_EQ(scheduler_.GetDiskContention(), DiskContention::kSlowSyncsAndCopies);
+  world_.RunFor(10s);
+  EXPECT_EQ(scheduler_.GetDiskContention(), DiskContention::kNone);
+  scheduler_.RecordLogSync(1ms, 4 * kKiB);
+  EXPECT_EQ(scheduler_.GetDiskContention(), DiskContention::kSlowSyncs);
+  world_.RunFor(30s);
+  scheduler_.RecordLogSync(1ms, 4 * kKiB);
+  EXPECT_EQ(scheduler_.GetDiskContention(), DiskContention::kNone);
+}
+
 TEST_F(SchedulerTest, GroupsDivideTheLoopByTheirShares) {
   int control_step_count = 0;
   int verification_step_count = 0;

@@ -37,6 +37,24 @@ TEST(CacheTest, HintsChangeNoResultAcrossReplacementsEvictionsAndRehashes) {
   EXPECT_GT(hit_count, 10'000);
 }
 
+TEST(CacheTest, OnlyAFullCacheRefusesScannedObjects) {
+  Cache cache(1 * kMiB);
+  uint64_t object_count = 0;
+  const auto scan_objects = [&](int count) {
+    int admitted_count = 0;
+    for (; count > 0; --count) {
+      const CacheKey key(1, ++object_count);
+      if (!cache.SampleAdmission(key, CachedNumber().GetAllocatedBytes())) continue;
+      cache.Insert(key, CachedNumber());
+      ++admitted_count;
+    }
+    return admitted_count;
+  };
+  EXPECT_EQ(scan_objects(3000), 3000);
+  scan_objects(3000);
+  EXPECT_NEAR(scan_objects(8000), 1000, 150);
+}
+
 TEST(CacheTest, StreamOfChunksEvictsNoOtherObject) {
   constexpr uint64_t kObjectCount = 2300;
   Cache cache(1 * kMiB);

@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
-#include <rapidcheck.h>
 
 #include <cmath>
+#include <set>
 
-#include "storage/encoding/integer_encoding.h"
+#include "absl/strings/str_cat.h"
 #include "storage/encoding/page_encoding.h"
 #include "storage/scan/column_filter.h"
 #include "storage/segment/key_filter.h"
@@ -11,70 +11,6 @@
 
 namespace nyala::storage {
 namespace {
-
-std::string Encode(const std::vector<int64_t>& values) {
-  PodBuffer<char> bytes;
-  EncodeIntegers(values, bytes);
-  return std::string(AsStringView(bytes));
-}
-
-bool IsDecodedExactly(const std::vector<int64_t>& values) {
-  const std::string bytes = Encode(values);
-  ByteReader reader(bytes);
-  std::vector<int64_t> decoded(values.size());
-  DecodeIntegers(reader, decoded);
-  return reader.ok() && reader.empty() && decoded == values;
-}
-
-template <typename GetValue>
-std::vector<int64_t> MakeSequence(size_t count, GetValue get_value) {
-  std::vector<int64_t> values(count);
-  for (size_t index = 0; index < count; ++index)
-    values[index] = static_cast<int64_t>(get_value(index));
-  return values;
-}
-
-TEST(IntegerEncodingTest, ArbitraryRunsRoundTrip) {
-  EXPECT_TRUE(
-      rc::check([](int64_t first, const std::vector<std::tuple<int64_t, int8_t, uint8_t>>& runs) {
-        std::vector<int64_t> values = {first};
-        for (const auto& [start, step, length] : runs) {
-          for (uint64_t index = 0; index < length; ++index) {
-            values.push_back(static_cast<int64_t>(start + index * (step / 16)));
-          }
-        }
-        RC_ASSERT(IsDecodedExactly(values));
-      }));
-}
-
-TEST(IntegerEncodingTest, EveryBitWidthRoundTrips) {
-  SeededRandom random(1);
-  for (int shift = 0; shift < 64; ++shift) {
-    for (const size_t count : {1, 2, 7, 8, 9, 63, 64, 65, 1000, 65'535}) {
-      const uint64_t base = random.GenerateUint64();
-      EXPECT_TRUE(IsDecodedExactly(
-          MakeSequence(count, [&](size_t) { return base + (random.GenerateUint64() >> shift); })));
-    }
-  }
-}
-
-TEST(IntegerEncodingTest, ChoosesTheEncodingThatFitsTheData) {
-  SeededRandom random(1);
-  const auto expect_encoding = [](IntegerEncoding encoding, size_t max_bytes, auto get_value) {
-    const std::vector<int64_t> values = MakeSequence(2000, get_value);
-    EXPECT_EQ(Encode(values)[0], static_cast<char>(encoding));
-    EXPECT_LE(Encode(values).size(), max_bytes);
-    EXPECT_TRUE(IsDecodedExactly(values));
-  };
-  expect_encoding(IntegerEncoding::kBitPacked, 4, [](size_t) { return 1000; });
-  expect_encoding(IntegerEncoding::kBitPacked, 1010,
-                  [&](size_t) { return 5000 + random.GenerateBelow(16); });
-  expect_encoding(IntegerEncoding::kDelta, 10, [](size_t index) { return index * 1000; });
-  expect_encoding(IntegerEncoding::kRunLength, 200,
-                  [](size_t index) { return SeededRandom(index / 100).GenerateUint64(); });
-  expect_encoding(IntegerEncoding::kDictionary, 1200,
-                  [&](size_t) { return SeededRandom(random.GenerateBelow(16)).GenerateUint64(); });
-}
 
 struct EncodedColumn {
   std::vector<CellBytes> cells;
@@ -96,7 +32,8 @@ EncodedColumn EncodeRandomColumn(SeededRandom& random, const schema::Column& col
     if (!cell) vector.MarkNull(vector.row_count - 1);
   }
   encoded.range = ValueRange::Compute(vector, column.type.kind);
-  EncodeColumnPages(vector, random.GenerateLogUniform(64, 64 * kKiB), encoded.bytes, encoded.pages);
+  EncodeColumnPages(vector, column.type.kind, random.ChooseElement(kEncodingSets),
+                    random.GenerateLogUniform(64, 64 * kKiB), encoded.bytes, encoded.pages);
   return encoded;
 }
 
@@ -226,10 +163,47 @@ TEST(PageEncodingTest, MutatedPagesAreRejectedOrSafeToRead) {
   }
 }
 
+// Returns the size of the key page of `keys`, after checking that it decodes to them.
+size_t MeasureKeyPage(const std::set<std::string>& keys, EncodingSet encodings) {
+  ColumnVector column(false);
+  for (const std::string& key : keys) column.AppendString(key);
+  PodBuffer<char> bytes;
+  std::vector<EncodedPage> pages;
+  EncodeKeyPage(column, encodings, bytes, pages);
+  ColumnVector decoded(false);
+  EXPECT_TRUE(AppendDecodedPage(AsStringView(bytes), column.row_count, decoded));
+  EXPECT_TRUE(std::ranges::equal(decoded.offsets, column.offsets));
+  EXPECT_EQ(AsStringView(decoded.bytes), AsStringView(column.bytes));
+  return bytes.size();
+}
+
+TEST(PageEncodingTest, KeysThatEndWithATimestampTakeItsEntropy) {
+  SeededRandom random(1);
+  std::set<std::string> keys;
+  for (size_t prefix_size = 0; prefix_size < 50; prefix_size += 5) {
+    for (uint64_t index = 0; index < 200; ++index) {
+      std::string key(prefix_size, 'k');
+      const uint64_t milliseconds = 1'800'000'000'000 + 10'000 * index + random.GenerateBelow(32);
+      AppendFixed(key, __builtin_bswap64(1000 * milliseconds));
+      keys.insert(key);
+    }
+  }
+  EXPECT_GT(MeasureKeyPage(keys, EncodingSet::kBasic), 2 * keys.size());
+  EXPECT_LT(MeasureKeyPage(keys, EncodingSet::kFast), keys.size());
+}
+
+TEST(PageEncodingTest, ZstandardHalvesHexadecimalKeys) {
+  SeededRandom random(1);
+  std::set<std::string> keys;
+  while (keys.size() < 2000) keys.insert(absl::StrCat(absl::Hex(random.GenerateUint64())));
+  EXPECT_GT(MeasureKeyPage(keys, EncodingSet::kFast), 13 * keys.size());
+  EXPECT_LT(MeasureKeyPage(keys, EncodingSet::kCompact), 8 * keys.size());
+}
+
 TEST(KeyFilterTest, HasNoFalseNegativesAndFewFalsePositives) {
   std::vector<uint64_t> hashes(2000);
   for (size_t key = 0; key < hashes.size(); ++key) hashes[key] = HashKey(std::to_string(key));
-  const KeyFilter filter(KeyFilter(hashes).GetBytes());
+  const KeyFilter filter(KeyFilter(hashes).GetBytes(), "");
   for (const uint64_t hash : hashes) ASSERT_TRUE(filter.MayContain(hash));
   int false_positive_count = 0;
   for (int key = 1; key <= 100'000; ++key)

@@ -7,7 +7,10 @@
 #include <deque>
 #include <set>
 
+#include "storage/store_split.h"
+#include "storage/tablet_contents.h"
 #include "unit/storage/test_server.h"
+#include "unit/storage/version_check.h"
 
 namespace nyala::storage {
 namespace {
@@ -19,10 +22,18 @@ StorageOptions GenerateOptions(SeededRandom& random, const SegmentOptions& segme
   options.cache_bytes = random.GenerateLogUniform(1 * kKiB, 64 * kMiB);
   options.segment.block_row_count = random.GenerateLogUniform(1, 512);
   options.segment.block_bytes = random.GenerateLogUniform(512, 1 * kMiB);
+  options.segment.fast_encodings = random.ChooseElement(kEncodingSets);
+  options.segment.compact_encodings = random.ChooseElement(kEncodingSets);
   options.segment.string_page_bytes = random.GenerateLogUniform(16, 16 * kKiB);
   options.segment.max_chunked_cell_bytes = random.GenerateLogUniform(1, 1 * kKiB);
   options.segment.stripe_bytes = random.GenerateLogUniform(1 * kKiB, 1 * kMiB);
   options.segment.shared_chunk_bytes = random.GenerateLogUniform(1, 64 * kKiB);
+  options.segment.min_row_group_segment_bytes = random.GenerateLogUniform(1, 64 * kKiB);
+  options.segment.row_group_bytes = random.GenerateLogUniform(16, 4 * kKiB);
+  options.segment.max_row_group_overhead_percent = random.GenerateLogUniform(25, 10'000);
+  options.segment.min_derived_row_count = random.GenerateLogUniform(1, 256);
+  options.segment.min_compact_segment_bytes = random.GenerateLogUniform(1, 16 * kKiB);
+  options.min_clipped_bytes = options.segment.block_bytes / 64;
   options.packed_file_bytes = random.GenerateLogUniform(1 * kKiB, 1 * kMiB);
   options.min_prepared_row_count = random.GenerateLogUniform(1, 16'384);
   options.probed_rows_per_new_row = random.GenerateLogUniform(1, 256);
@@ -56,6 +67,51 @@ class ModelRun {
     server_.node().disk().SetSyncFailing(false);
     while (!scans_.empty() && !testing::Test::HasFailure()) ContinueScan();
     for (const auto& tablet : server_.tablets()) EXPECT_EQ(tablet->corruption_count, 0);
+  }
+
+  // Adds two children of a random tablet. The parent continues, so all three share extents.
+  void SplitTablet() {
+    TestTablet& parent = *random_.ChooseElement(server_.tablets());
+    std::string key = parent.EncodeKey(GenerateRow(*parent.store->GetSchema()));
+    if (const auto middle_key =
+            FindMiddleKey(*parent.store->CaptureContents(), parent.keys).value()) {
+      ASSERT_TRUE(parent.keys.Contains(*middle_key) && *middle_key != parent.keys.lower);
+      if (!parent.keys.Contains(key) || random_.GenerateBool(50)) key = *middle_key;
+    }
+    if (!parent.keys.Contains(key) || key == parent.keys.lower) return;
+    server_.CheckpointAll();
+    for (const auto& keys : {schema::KeyRange{parent.keys.lower, key}, {key, parent.keys.upper}}) {
+      TestTablet& child =
+          server_.AddTablet(parent.checkpoint.schema, parent.options.history_retention);
+      child.keys = keys;
+      child.model = parent.model;
+      child.model.KeepKeys(keys);
+      child.checkpoint = parent.checkpoint;
+      child.checkpoint.snapshot = ClipSnapshot(parent.checkpoint.snapshot, keys).value();
+      server_.ReopenTablet(child);
+      if (random_.GenerateBool(20)) continue;
+      ASSERT_EQ(MeasureClips(*child.store->CaptureContents()), absl::OkStatus());
+      EXPECT_FALSE(HasUnmeasuredClips(*child.store->CaptureContents()));
+    }
+  }
+
+  // Purges a random tablet among other operations, which may reopen it or fill the disk.
+  void PurgeTablet() {
+    TestTablet& tablet = *random_.ChooseElement(server_.tablets());
+    purge_timestamp_ = server_.IssueTimestamp();
+    const PurgeBounds bounds{purge_timestamp_, random_.GenerateBool() ? purge_timestamp_ : 0};
+    for (int count = 0; !tablet.store->GetPurgedBounds().Covers(bounds); ++count) {
+      ASSERT_TRUE(count < 1000 && !testing::Test::HasFailure());
+      tablet.store->StartPurge(bounds);
+      RunOperations(random_.GenerateInRange(1, 8));
+      server_.world().RunFor(random_.GenerateDuration(1us, 100ms));
+    }
+    server_.ReopenTablet(tablet);
+    EXPECT_TRUE(tablet.store->GetPurgedBounds().Covers(bounds));
+    const auto contents = tablet.store->CaptureContents();
+    for (const SegmentRef& segment : contents->segments->history) {
+      EXPECT_GT(segment->summary.max_timestamp, purge_timestamp_);
+    }
   }
 
   // Inverts a bit of a file. Afterwards every answer must be right or DataLoss.
@@ -192,6 +248,7 @@ class ModelRun {
       if (random_.GenerateBool(20)) timestamp = server_.IssueTimestamp();
       const bool is_delete = random_.GenerateBool(delete_percent);
       const ModelRow row = GenerateRow(*replicas[0]->store->GetSchema());
+      if (!replicas[0]->keys.Contains(replicas[0]->EncodeKey(row))) continue;
       for (TestTablet* replica : replicas) replica->WriteRow(timestamp, row, is_delete);
       timestamps_.push_back(timestamp);
     }
@@ -209,6 +266,7 @@ class ModelRun {
     const schema::Schema& schema = *tablet.store->GetSchema();
     for (int count = 0; count < 10; ++count) {
       const std::string key = tablet.EncodeKey(GenerateRow(schema));
+      if (!tablet.keys.Contains(key)) continue;
       const auto value = tablet.LookUpRow(key);
       if (!CheckReadStatus(value.status())) continue;
       const ModelRow* row = tablet.model.FindRow(key, tablet.last_timestamp);
@@ -228,7 +286,9 @@ class ModelRun {
   void StartScan(TestTablet& tablet) {
     const Timestamp timestamp = ChooseTimestamp(tablet);
     const Timestamp floor = tablet.store->GetHistoryFloor();
-    ASSERT_LE(floor, server_.IssueTimestamp() - tablet.options.history_retention.count());
+    ASSERT_LE(floor,
+              std::max<Timestamp>(purge_timestamp_, server_.IssueTimestamp() -
+                                                        tablet.options.history_retention.count()));
     absl::StatusOr<TabletView> view = tablet.store->CreateScanView(timestamp);
     ASSERT_EQ(view.status().code(),
               timestamp < floor ? absl::StatusCode::kOutOfRange : absl::StatusCode::kOk);
@@ -265,20 +325,35 @@ class ModelRun {
     scans_.push_back(std::move(scan));
   }
 
-  // Applying the changes to the rows at their start gives those at their end.
+  // Applying the changes to the rows at their start gives those at their end, and applying the
+  // states at the start reverses that.
   void CompareChanges(TestTablet& tablet) {
     const Timestamp start =
         std::max({ChooseTimestamp(tablet), tablet.store->GetHistoryFloor(), Timestamp{1}});
     const Timestamp end = std::max(ChooseTimestamp(tablet), start);
+    // A generator of its own keeps the other operations of each seed.
+    SeededRandom page_random(start ^ end);
+    if (!CheckReadStatus(CompareVersionPages(tablet, start, end, page_random))) return;
+    CompareChangeScan(tablet, start, end, /*returns_start_states=*/false, random_);
+    if (page_random.GenerateBool(25)) {
+      CompareChangeScan(tablet, start, end, /*returns_start_states=*/true, page_random);
+    }
+  }
+
+  void CompareChangeScan(TestTablet& tablet, Timestamp start, Timestamp end,
+                         bool returns_start_states, SeededRandom& page_random) {
     const TabletView view = tablet.store->CreateScanView(end).value();
     const schema::Schema& schema = *view.schema();
     schema::ScanSpec spec = ProjectAllColumns(schema);
     auto rows = tablet.model.Scan(schema, spec, start);
-    const auto expected_rows = tablet.model.Scan(schema, spec, end);
+    auto expected_rows = tablet.model.Scan(schema, spec, end);
+    if (returns_start_states) std::swap(rows, expected_rows);
     spec.change_start = start;
+    spec.returns_start_states = returns_start_states;
     std::set<std::string> returned_keys;
     for (std::optional<std::string> start_key = ""; start_key;) {
-      auto page = ReadPage(view, {{schema, spec}, *start_key, random_.GenerateLogUniform(1, kMiB)});
+      auto page =
+          ReadPage(view, {{schema, spec}, *start_key, page_random.GenerateLogUniform(1, kMiB)});
       if (!CheckReadStatus(page.status())) return;
       start_key = page->resume_key;
       for (ResultRow& row : page->rows) {
@@ -320,6 +395,7 @@ class ModelRun {
   const uint64_t key_count_ = random_.GenerateLogUniform(4, 100'000);
   uint64_t cell_count_ = 0;
   std::vector<Timestamp> timestamps_;
+  Timestamp purge_timestamp_ = 0;
   std::deque<OpenScan> scans_;
   bool is_corrupted_ = false;
   int data_loss_count_ = 0;
@@ -347,6 +423,7 @@ TEST(StorageModelTest, RandomOperationsMatchTheModel) {
   for (const char* name :
        {"storage_merges_total", "storage_relocated_segments_total", "storage_memory_pressure_total",
         "storage_flush_failures_total", "storage_compaction_failures_total",
+        "storage_delete_vector_bytes_total", "storage_delete_vector_failures_total",
         "storage_scan_preparations_total", "storage_incomplete_scan_preparations_total"}) {
     EXPECT_GT(totals[name], 0) << name;
   }
@@ -359,6 +436,39 @@ TEST(StorageModelTest, TruncatedIndexKeysChangeNoResult) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     ModelRun(seed, {.max_index_key_bytes = static_cast<uint32_t>(1 + seed % 12)})
         .RunOperations(400);
+  }
+}
+
+TEST(StorageModelTest, RepeatedlySplitTabletsMatchTheModel) {
+  const uint64_t first_seed = GetSetting("NYALA_FIRST_SEED", 1);
+  const uint64_t end_seed = first_seed + GetSetting("NYALA_SEED_COUNT", 60);
+  for (uint64_t seed = first_seed; seed < end_seed && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    SegmentOptions options;
+    if (seed % 2 == 0) options.max_index_key_bytes = 1 + seed % 13;
+    ModelRun run(seed, options);
+    for (int count = 0; count < 4; ++count) {
+      run.RunOperations(count == 0 ? 150 : 30);
+      run.SplitTablet();
+    }
+    run.RunOperations(300);
+    run.CheckSpaceIsReleased();
+  }
+}
+
+TEST(StorageModelTest, PurgedTabletsMatchTheModel) {
+  const uint64_t first_seed = GetSetting("NYALA_FIRST_SEED", 1);
+  const uint64_t end_seed = first_seed + GetSetting("NYALA_SEED_COUNT", 40);
+  for (uint64_t seed = first_seed; seed < end_seed && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    ModelRun run(seed);
+    for (int count = 0; count < 3; ++count) {
+      run.RunOperations(100);
+      if (count == 1) run.SplitTablet();
+      run.PurgeTablet();
+    }
+    run.RunOperations(100);
+    run.CheckSpaceIsReleased();
   }
 }
 

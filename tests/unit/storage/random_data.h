@@ -7,8 +7,12 @@
 #include "schema/scan_spec.h"
 #include "schema/schema.h"
 #include "simulation/runtime/seeded_random.h"
+#include "storage/encoding/encoding_set.h"
 
 namespace nyala::storage {
+
+inline constexpr EncodingSet kEncodingSets[] = {EncodingSet::kBasic, EncodingSet::kFast,
+                                                EncodingSet::kCompact};
 
 using simulation::SeededRandom;
 using CellBytes = std::optional<std::string>;  // nullopt is null.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "schema/key_encoding.h"
 #include "schema/row.h"
 #include "unit/storage/random_data.h"
 
@@ -49,6 +50,10 @@ class TabletModel {
       versions.erase(versions.upper_bound(timestamp), versions.end());
   }
 
+  void KeepKeys(const schema::KeyRange& keys) {
+    std::erase_if(versions_, [&](const auto& entry) { return !keys.Contains(entry.first); });
+  }
+
   const ModelRow* FindRow(const std::string& key, Timestamp timestamp) const {
     const auto versions = versions_.find(key);
     if (versions == versions_.end()) return nullptr;
@@ -83,6 +88,8 @@ class TabletModel {
     }
     return rows;
   }
+
+  const auto& versions() const { return versions_; }
 
  private:
   std::map<std::string, std::map<Timestamp, std::optional<ModelRow>>> versions_;

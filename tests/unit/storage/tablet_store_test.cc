@@ -9,6 +9,7 @@
 #include "storage/scan/row_sink.h"
 #include "storage/segment/key_filter.h"
 #include "storage/segment/segment.h"
+#include "storage/store_split.h"
 #include "unit/storage/test_server.h"
 
 namespace nyala::storage {
@@ -55,6 +56,38 @@ absl::StatusOr<RowChecksum> ComputeChecksumAt(TestTablet& tablet, Timestamp time
 
 uint64_t CountRows(TestTablet& tablet) {
   return ComputeChecksumAt(tablet, tablet.last_timestamp).value().row_count;
+}
+
+TEST(TabletStoreTest, SmallChildMergesAwayTheRowsOfItsSiblings) {
+  TestServer server({.segment = {.block_row_count = 50}, .min_clipped_bytes = 64 * kKiB});
+  TestTablet& parent = server.AddTablet(MakeSchema());
+  const Timestamp first_timestamp = WriteRows(server, parent, 0, 2000);
+  WriteRows(server, parent, 0, 2000);
+  server.CheckpointAll();
+  const auto add_child = [&](int64_t end_id) -> TestTablet& {
+    TestTablet& child = server.AddTablet(MakeSchema());
+    child.checkpoint = parent.checkpoint;
+    child.checkpoint.snapshot =
+        ClipSnapshot(parent.checkpoint.snapshot, {"", parent.EncodeKey(MakeRow(end_id))}).value();
+    server.ReopenTablet(child);
+    EXPECT_EQ(MeasureClips(*child.store->CaptureContents()), absl::OkStatus());
+    return child;
+  };
+  const auto count_extent_bytes = [](const TestTablet& tablet) {
+    uint64_t byte_count = 0;
+    for (const auto& extent : tablet.checkpoint.snapshot.extents)
+      byte_count += extent->location().size;
+    return byte_count;
+  };
+  TestTablet& half = add_child(1000);
+  TestTablet& tenth = add_child(200);
+  EXPECT_TRUE(tenth.store->GetStatistics().has_excess_clipped_bytes);
+  server.world().RunFor(1s);
+  EXPECT_FALSE(tenth.store->GetStatistics().has_excess_clipped_bytes);
+  EXPECT_EQ(count_extent_bytes(half), count_extent_bytes(parent));
+  EXPECT_LT(count_extent_bytes(tenth), count_extent_bytes(parent) / 8);
+  EXPECT_EQ(ComputeChecksumAt(tenth, first_timestamp).value().row_count, 200);
+  EXPECT_EQ(CountRows(tenth), 200);
 }
 
 TEST(TabletStoreTest, SnapshotsOfOneLoopIterationShareAFileAndASync) {
@@ -132,49 +165,109 @@ TEST(TabletStoreTest, SmallerBudgetFlushesWithoutAWrite) {
   EXPECT_EQ(server.engine().GetMemtableBytes(), 0);
 }
 
-TEST(TabletStoreTest, FlushesWaitForACompactionThatFallsBehind) {
-  const auto measure_max_segment_count = [](uint32_t max_live_segment_count) {
-    // Short steps make a compaction much slower than a flush.
-    TestServer server({.segment = {.block_row_count = 2},
-                       .min_tier_bytes = 1 * kKiB,
-                       .compaction_step_bytes = 1 * kKiB,
-                       .max_live_segment_count = max_live_segment_count});
-    TestTablet& tablet = server.AddTablet(MakeSchema());
-    uint64_t max_segment_count = 0;
-    for (int flush_index = 0; flush_index < 600; ++flush_index) {
-      WriteRows(server, tablet, flush_index * 20, 20);
-      tablet.RequestCheckpoint();
-      EXPECT_TRUE(server.world().RunUntil([&] { return server.engine().GetMemtableBytes() == 0; }));
-      max_segment_count = std::max(max_segment_count, tablet.store->GetStatistics().segment_count);
-    }
-    EXPECT_EQ(CountRows(tablet), 600 * 20);
-    return max_segment_count;
-  };
-  EXPECT_LT(2 * measure_max_segment_count(16), measure_max_segment_count(1'000'000));
+// Short steps make a compaction much slower than a flush.
+StorageOptions MakeSlowCompactionOptions(uint32_t job_count, uint32_t max_live_segment_count) {
+  return {.segment = {.block_row_count = 2},
+          .min_tier_bytes = 1 * kKiB,
+          .compaction_step_bytes = 1 * kKiB,
+          .max_concurrent_compactions = job_count,
+          .max_live_segment_count = max_live_segment_count};
 }
 
-TEST(TabletStoreTest, CompactionGetsItsWholeShareWhileAFlushWaitsForIt) {
-  TestServer server({.segment = {.block_row_count = 2},
-                     .min_tier_bytes = 1 * kKiB,
-                     .compaction_step_bytes = 1 * kKiB,
-                     .max_live_segment_count = 16});
+// Writes and flushes as fast as the store admits, and returns its highest segment count.
+uint64_t MeasureMaxSegmentCount(const StorageOptions& options) {
+  TestServer server(options);
   TestTablet& tablet = server.AddTablet(MakeSchema());
-  for (int flush_index = 0; flush_index < 100; ++flush_index) {
+  TestTablet& other_tablet = server.AddTablet(MakeSchema());
+  uint64_t max_segment_count = 0;
+  for (int flush_index = 0; flush_index < 600; ++flush_index) {
+    for (Duration delay; (delay = tablet.store->AdmitWrite(4 * kMiB)) > 0s;) {
+      EXPECT_EQ(other_tablet.store->AdmitWrite(4 * kMiB), 0s);
+      server.world().RunFor(delay);
+    }
     WriteRows(server, tablet, flush_index * 20, 20);
     tablet.RequestCheckpoint();
     const Duration start_time = server.world().now();
-    int64_t delayed_count = server.GetMetric("storage_delayed_flushes_total");
-    ASSERT_TRUE(server.world().RunUntil([&] {
-      if (server.GetMetric("storage_delayed_flushes_total") > delayed_count) {
-        ++delayed_count;
-        Scheduler& scheduler = server.world().nodes().front()->runtime().scheduler;
-        EXPECT_GE(scheduler.GetWorkerLimit(SchedulingGroup::kCompaction), 2);
-      }
-      return server.engine().GetMemtableBytes() == 0;
-    }));
-    ASSERT_LT(server.world().now() - start_time, 100ms) << "flush " << flush_index;
+    EXPECT_TRUE(server.world().RunUntil([&] { return server.engine().GetMemtableBytes() == 0; }));
+    EXPECT_LT(server.world().now() - start_time, 100ms) << "flush " << flush_index;
+    const uint64_t segment_count = tablet.store->GetStatistics().segment_count;
+    max_segment_count = std::max(max_segment_count, segment_count);
+    if (segment_count > options.max_live_segment_count) {
+      Scheduler& scheduler = server.world().nodes().front()->runtime().scheduler;
+      EXPECT_TRUE(server.GetMetric("storage_running_compactions") == 0 ||
+                  scheduler.GetWorkerLimit(SchedulingGroup::kCompaction) >=
+                      options.max_concurrent_compactions);
+    }
   }
-  EXPECT_GT(server.GetMetric("storage_delayed_flushes_total"), 0);
+  EXPECT_EQ(CountRows(tablet), 600 * 20);
+  return max_segment_count;
+}
+
+TEST(TabletStoreTest, OnlyWritesOfATabletWhoseCompactionFallsBehindArePaced) {
+  EXPECT_LT(2 * MeasureMaxSegmentCount(MakeSlowCompactionOptions(1, 16)),
+            MeasureMaxSegmentCount(MakeSlowCompactionOptions(1, 1'000'000)));
+}
+
+TEST(TabletStoreTest, CompactionGetsSeveralWorkersWhileWritesArePaced) {
+  // MeasureMaxSegmentCount() checks the worker limit whenever the count exceeds its limit.
+  EXPECT_GT(MeasureMaxSegmentCount(MakeSlowCompactionOptions(4, 8)), 8);
+}
+
+TEST(TabletStoreTest, NewSegmentsAreMergedDuringALongMerge) {
+  EXPECT_LT(MeasureMaxSegmentCount(MakeSlowCompactionOptions(4, 1'000'000)),
+            MeasureMaxSegmentCount(MakeSlowCompactionOptions(1, 1'000'000)));
+}
+
+TEST(TabletStoreTest, StoreThatIsNotPacedReachesTheSegmentLimitOnlyWhileItIsCompacted) {
+  TestServer server(MakeSlowCompactionOptions(1, 4));
+  TestTablet& tablet = server.AddTablet(MakeSchema());
+  for (int index = 0; index < 600 && !server.engine().IsOverSegmentLimit(); ++index) {
+    WriteRows(server, tablet, index * 20, 20);
+    server.CheckpointAll();
+  }
+  ASSERT_TRUE(server.engine().IsOverSegmentLimit());
+  EXPECT_GT(tablet.store->GetStatistics().segment_count, 3 * 4);
+  server.world().RunFor(60s);
+  EXPECT_FALSE(server.engine().IsOverSegmentLimit());
+}
+
+TEST(TabletStoreTest, WaitingScanReleasesFlushedMemtablesAndKeepsItsRows) {
+  TestServer server({});
+  TestTablet& tablet = server.AddTablet(MakeSchema(), /*history_retention=*/0s);
+  const TabletView view = tablet.store->CreateScanView(WriteRows(server, tablet, 0, 100)).value();
+  const RowChecksum expected = view.ComputeRowChecksum(*view.schema()).value();
+  for (int round = 0; round < 20; ++round) {
+    WriteRows(server, tablet, round * 10, 30, /*is_delete=*/round % 2 == 0);
+    server.CheckpointAll();
+    server.world().RunFor(1s);
+    ASSERT_EQ(server.engine().GetMemtableBytes(), 0);
+    ASSERT_EQ(view.ComputeRowChecksum(*view.schema()).value(), expected);
+  }
+}
+
+TEST(TabletStoreTest, ScanKeepsItsMemtableOnceItsHistoryIsNoLongerPinned) {
+  TestServer server({.scan_pin_duration = 1s});
+  TestTablet& tablet = server.AddTablet(MakeSchema(), /*history_retention=*/0s);
+  const TabletView view = tablet.store->CreateScanView(WriteRows(server, tablet, 0, 100)).value();
+  server.world().RunFor(60s);
+  WriteRows(server, tablet, 0, 100, /*is_delete=*/true);
+  server.CheckpointAll();
+  EXPECT_EQ(view.ComputeRowChecksum(*view.schema()).value().row_count, 100);
+}
+
+TEST(TabletStoreTest, RowsThatASplitHasClippedAreGarbage) {
+  TestServer server({.segment = {.block_row_count = 16}});
+  TestTablet& tablet = server.AddTablet(MakeSchema());
+  WriteRows(server, tablet, 0, 1000);
+  server.CheckpointAll();
+  const uint64_t parent_bytes = server.GetDiskBytes();
+  tablet.keys = {.upper = tablet.EncodeKey(MakeRow(250))};
+  tablet.checkpoint.snapshot = ClipSnapshot(tablet.checkpoint.snapshot, tablet.keys).value();
+  server.ReopenTablet(tablet);
+  ASSERT_EQ(MeasureClips(*tablet.store->CaptureContents()), absl::OkStatus());
+  server.world().RunFor(60s);
+  EXPECT_LT(server.GetDiskBytes(), parent_bytes / 3);
+  EXPECT_EQ(CountRows(tablet), 250);
 }
 
 TEST(TabletStoreTest, HistoryExpiresAndScansBelowTheFloorAreRefused) {

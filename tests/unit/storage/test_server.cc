@@ -120,21 +120,27 @@ uint64_t TestServer::GetDiskBytes() {
   return bytes;
 }
 
+absl::StatusOr<std::vector<ResultRow>> TakeRows(schema::ColumnBatchBuilder& builder,
+                                                std::span<const schema::TypeKind> types) {
+  std::string bytes;
+  for (const SharedBuffer& piece : builder.Finish().pieces) bytes.append(piece.view());
+  if (bytes.empty()) return std::vector<ResultRow>();
+  NYALA_ASSIGN_OR_RETURN(const auto batch, schema::ColumnBatch::Decode(SharedBuffer(bytes), types));
+  std::vector<ResultRow> rows(batch.row_count());
+  for (const schema::ColumnData& column : batch.columns()) {
+    for (size_t row = 0; row < batch.row_count(); ++row) {
+      rows[row].push_back(CopyCell(column.GetCell(row)));
+    }
+  }
+  return rows;
+}
+
 absl::StatusOr<ResultPage> ReadPage(const TabletView& view, const ScanPageRequest& request) {
   const std::vector<schema::TypeKind>& types = request.scan.projected_types;
   schema::ColumnBatchBuilder builder(types);
   ResultPage page;
   NYALA_ASSIGN_OR_RETURN(page.resume_key, view.ScanPage(request, builder));
-  std::string bytes;
-  for (const SharedBuffer& piece : builder.Finish().pieces) bytes.append(piece.view());
-  if (bytes.empty()) return page;
-  NYALA_ASSIGN_OR_RETURN(const auto batch, schema::ColumnBatch::Decode(SharedBuffer(bytes), types));
-  page.rows.resize(batch.row_count());
-  for (const schema::ColumnData& column : batch.columns()) {
-    for (size_t row = 0; row < batch.row_count(); ++row) {
-      page.rows[row].push_back(CopyCell(column.GetCell(row)));
-    }
-  }
+  NYALA_ASSIGN_OR_RETURN(page.rows, TakeRows(builder, types));
   return page;
 }
 

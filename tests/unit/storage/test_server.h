@@ -35,6 +35,7 @@ class TestTablet final : public TabletStoreListener {
   TabletStoreOptions options;
   std::unique_ptr<TabletStore> store;
   TabletModel model;
+  schema::KeyRange keys;  // Unbounded, unless a split has created the tablet.
   Timestamp last_timestamp = 0;
   Checkpoint checkpoint;
   bool is_snapshot_running = false;
@@ -89,6 +90,8 @@ struct ResultPage {
   std::optional<std::string> resume_key;
 };
 
+absl::StatusOr<std::vector<ResultRow>> TakeRows(schema::ColumnBatchBuilder& builder,
+                                                std::span<const schema::TypeKind> types);
 absl::StatusOr<ResultPage> ReadPage(const TabletView& view, const ScanPageRequest& request);
 
 // Returns a scan of every column.

@@ -1,4 +1,5 @@
 // The durability of a tablet's records of task attempts.
+#include "base/task_attempt.h"
 #include "unit/tserver/tserver_fixture.h"
 
 namespace nyala::tserver {
@@ -28,6 +29,14 @@ TEST_F(AttemptDurabilityTest, FenceSurvivesALogReplayAndACheckpoint) {
   RestartAllServers();
   EXPECT_EQ(WriteAsAttempt(0).error().code(), TabletError::INVALID_REQUEST);
   EXPECT_EQ(GetRow(1), "1,a");
+}
+
+TEST_F(AttemptDurabilityTest, MethodOfTheRoleWriterRefusesAReplicatedWrite) {
+  StartCluster();
+  WriteMessage write = MakeWrite(EncodeRow(Operation::kUpsert, 1, 1, "a"));
+  write.request.mutable_task_attempt()->set_job_id(TaskAttempt::kReplicationJobId);
+  EXPECT_EQ(WaitForCall(StartWrite(WaitForLeader(), write)).status,
+            absl::InvalidArgumentError("a replicated write needs METHOD_WRITE_REPLICATED"));
 }
 
 TEST_F(AttemptDurabilityTest, NothingIsRecordedBeforeTheUpgradeIsFinalized) {

@@ -95,7 +95,7 @@ int TserverFixture::WaitForLeader(int excluded_server) {
   NYALA_CHECK(world_.RunUntil([&] {
     for (leader = 0; leader < kServerCount; ++leader) {
       if (leader == excluded_server || !nodes_[leader]->is_running()) continue;
-      const replication::Replica* replica = GetHost(leader).FindReplica(kTabletId);
+      const replication::Replica* replica = GetHost(leader).FindReplica(tablet_id_);
       if (replica != nullptr && replica->IsReadyLeader()) return true;
     }
     return false;
@@ -114,7 +114,7 @@ void TserverFixture::RestartAllServers() {
 void TserverFixture::CheckpointAllReplicas() {
   world_.RunFor(1s);
   for (int server = 0; server < kServerCount; ++server) {
-    GetHost(server).FindReplica(kTabletId)->RequestCheckpoint();
+    GetHost(server).FindReplica(tablet_id_)->RequestCheckpoint();
   }
   world_.RunFor(2s);
 }
@@ -143,7 +143,7 @@ TserverFixture::WriteMessage TserverFixture::MakeWrite(std::string rows, uint64_
   request.set_writer_id(writer_id);
   request.set_watermark(++sequence_number_);
   auto& write = *request.add_writes();
-  write.set_tablet_id(kTabletId.value());
+  write.set_tablet_id(tablet_id_.value());
   write.set_sequence_number(sequence_number_);
   write.set_issue_timestamp(GetHost(WaitForLeader()).GetHybridClock().GetTimestamp());
   write.set_schema_version(schema_->version());
@@ -162,7 +162,7 @@ WriteResult TserverFixture::SendWrite(const WriteMessage& write) {
 CallRef<proto::GetResponse> TserverFixture::StartGet(int server, int64_t id) {
   proto::GetRequest request;
   auto& read = *request.add_reads();
-  read.set_tablet_id(kTabletId.value());
+  read.set_tablet_id(tablet_id_.value());
   read.set_schema_version(schema_->version());
   read.add_encoded_keys(*schema::EncodeKey(*schema_, {{Value(id)}}));
   return StartCall<proto::GetResponse>(server, proto::METHOD_GET, request);
@@ -180,7 +180,7 @@ std::string TserverFixture::GetRow(int64_t id) {
 
 Timestamp TserverFixture::GetTimestamp(int server) {
   proto::GetTimestampRequest request;
-  request.add_tablet_ids(kTabletId.value());
+  request.add_tablet_ids(tablet_id_.value());
   const auto call =
       StartCall<proto::GetTimestampResponse>(server, proto::METHOD_GET_TIMESTAMP, request);
   EXPECT_FALSE(WaitForResult(call).has_error());
@@ -196,7 +196,7 @@ CallRef<proto::ScanResponse> TserverFixture::StartScan(int server, Timestamp tim
   request.set_scan_spec(schema::ScanSpec{{schema_->column(0).id, schema_->column(1).id}}.Encode());
   request.set_max_bytes(max_bytes);
   auto& scan = *request.add_scans();
-  scan.set_tablet_id(kTabletId.value());
+  scan.set_tablet_id(tablet_id_.value());
   scan.set_start_key(start_key);
   return StartCall<proto::ScanResponse>(server, proto::METHOD_SCAN, request);
 }
@@ -229,7 +229,7 @@ ScanResult TserverFixture::ScanRows(Timestamp timestamp) {
 CallRef<proto::AlterTabletsResponse> TserverFixture::StartAlteration(
     const schema::SchemaRef& new_schema) {
   proto::AlterTabletsRequest request;
-  request.add_tablet_ids(kTabletId.value());
+  request.add_tablet_ids(tablet_id_.value());
   new_schema ? request.set_schema(new_schema->encoded()) : request.set_seal(true);
   request.set_history_retention_ms(history_retention_ms_);
   return StartCall<proto::AlterTabletsResponse>(WaitForLeader(), proto::METHOD_ALTER_TABLETS,
@@ -241,7 +241,7 @@ void TserverFixture::ExpectEqualChecksums(uint64_t expected_row_count) {
   proto::ChecksumReplicasRequest request;
   request.set_timestamp(GetTimestamp(leader));
   auto& replica = *request.add_replicas();
-  replica.set_tablet_id(kTabletId.value());
+  replica.set_tablet_id(tablet_id_.value());
   const auto get_checksum = [&](int server) {
     return WaitForResult(StartCall<proto::ChecksumReplicasResponse>(
         server, proto::METHOD_CHECKSUM_REPLICAS, request));

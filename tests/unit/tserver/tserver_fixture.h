@@ -132,6 +132,7 @@ class TserverFixture : public testing::Test {
 
   simulation::SimulatedWorld world_{1};
   TabletServerOptions options_;
+  TabletId tablet_id_ = kTabletId;  // The one that requests address.
   schema::SchemaRef schema_;
   schema::PartitionSchema partition_schema_;
   uint64_t history_retention_ms_ = 3'600'000;

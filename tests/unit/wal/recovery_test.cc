@@ -8,6 +8,7 @@
 #include "base/coding.h"
 #include "unit/wal/checked_log.h"
 #include "wal/damaged_log.h"
+#include "wal/log_builder.h"
 #include "wal/log_format.h"
 
 namespace nyala::wal {
@@ -265,6 +266,29 @@ TEST(WalRecoveryTest, SalvageLosesOnlyTheOverwrittenRecords) {
     }
   }
   EXPECT_GT(lost_count, 300);
+}
+
+TEST(WalRecoveryTest, FilesFromBeforeAndAfterARebuildAreSalvagedInAppendOrder) {
+  CheckedLog checked(1, 1 * kKiB);
+  CreateLogImage(checked);
+  checked.node().Start();
+  ASSERT_FALSE(checked.ListFiles().front().ends_with("000000000001.wal"));
+  LogBuilder builder(checked.node().runtime(), {"/data/wal", 1 * kKiB}, checked.confirmed_offset());
+  ASSERT_EQ(builder.AppendRecord({"rebuilt"}), absl::OkStatus());
+  ASSERT_EQ(builder.SyncRecords(), absl::OkStatus());
+
+  std::vector<std::string> events;
+  const auto add_record = [&](RecordLocation /*location*/, std::string_view record) {
+    events.emplace_back(record);
+    return absl::OkStatus();
+  };
+  const auto result = SalvageLog(checked.node().disk(), "/data/wal", add_record,
+                                 {.on_gap = [&] { events.emplace_back("gap"); }});
+  ASSERT_EQ(result.status(), absl::OkStatus());
+  ASSERT_GE(events.size(), 3);
+  EXPECT_EQ(std::vector(events.end() - 3, events.end()),
+            (std::vector<std::string>{checked.records().back().contents, "gap", "rebuilt"}));
+  EXPECT_GT(result->end_offset, checked.confirmed_offset());
 }
 
 TEST(WalRecoveryTest, ReadErrorIsNoDataLoss) {

@@ -67,6 +67,12 @@ const BINDINGS = {
     url.searchParams.set("page", getValue(data, path));
     element.href = url;
   },
+  // Links to this page with another order of its rankings.
+  sort(element, data, order) {
+    const url = new URL(location.href);
+    url.searchParams.set("sort", order);
+    element.href = url;
+  },
   // The area under a series, in a unit square.
   area(element, data, path) {
     const values = getValue(data, path);

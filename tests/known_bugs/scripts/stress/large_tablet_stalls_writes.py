@@ -65,8 +65,8 @@ def detect_violation(directory):
             large_load.take_sample(),
             "of other:",
             other_sample,
-            "delayed flushes:",
-            sum_metric(metrics, "storage_delayed_flushes_total"),
+            "paced writes:",
+            sum_metric(metrics, "writes_paced_total"),
             "replacements:",
             sum_metric(metrics, "replacements_finished_total"),
         )

@@ -169,7 +169,8 @@ void MeasureRepair(ClusterModel& model, uint32_t lost_server_count) {
 }
 
 void MeasureReplicaBalancing(ClusterModel& model) {
-  ReplicaBalancer balancer(model.catalog, model.view, model.pending, model.options, model.random);
+  ReplicaBalancer balancer(model.catalog, model.view, model.pending, model.ledger, model.options,
+                           model.random);
   const Duration start_time = model.view.running_time() + model.options.replica_balance_delay;
   size_t move_count = 0;
   for (StepTimer timer("balance replicas"); !balancer.IsIdle();
@@ -220,7 +221,7 @@ void RunBenchmark(size_t server_count, size_t tablet_count, size_t location_coun
   PrintBalance(model, "repaired");
   model.AddServer(location_count == 0 ? "" : "zone0");
   MeasureReplicaBalancing(model);
-  LeaderBalancer balancer(model.catalog, model.view, model.options, model.random);
+  LeaderBalancer balancer(model.catalog, model.view, model.ledger, model.options, model.random);
   MeasureLeaderBalancing(model, balancer, "count and balance leaders");
   const TabletId tablet_id = model.catalog.GetTable(table_id).tablet_ids.back();
   model.ElectLeader(tablet_id, model.GetConfiguration(tablet_id).members.back().id.server_id);

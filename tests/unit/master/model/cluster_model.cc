@@ -67,6 +67,28 @@ proto::HeartbeatRequest ClusterModel::MakeHeartbeat(ServerId server_id) {
   return heartbeat;
 }
 
+void ClusterModel::ReportLoads(const std::map<TabletId, TabletLoad>& loads) {
+  for (auto& [server_id, heartbeat] : last_heartbeats_) {
+    proto::LoadReport& report = *heartbeat.mutable_load();
+    report.Clear();
+    for (const auto& [tablet_id, added_index] : view.FindServer(server_id)->inventory) {
+      if (tablet_bytes.contains(tablet_id)) {
+        report.set_data_bytes(report.data_bytes() + tablet_bytes.at(tablet_id));
+      }
+      if (!loads.contains(tablet_id)) continue;
+      const TabletLoad& load = loads.at(tablet_id);
+      const bool is_leader = view.GetLeader(tablet_id).server_id == server_id;
+      report.set_server_load(report.server_load() +
+                             (is_leader ? load.GetLoadOnLeader() : load.replica_load));
+      if (!is_leader) continue;
+      proto::TabletLoad& output = *report.add_tablets();
+      output.set_tablet_id(tablet_id.value());
+      output.set_replica_load(load.replica_load);
+      output.set_leader_load(load.leader_load);
+    }
+  }
+}
+
 void ClusterModel::MeasureDisk(ServerId server_id, uint64_t capacity_bytes) {
   space::SpaceUsage usage;
   for (const auto& [tablet_id, byte_count] : tablet_bytes) {
@@ -102,11 +124,17 @@ std::vector<TabletId> ClusterModel::PlaceBatch(TableId table_id) {
   proto::CatalogCommand command;
   auto& placements = *command.mutable_place_tablets();
   placements.set_table_id(table_id.value());
+  const TabletLayout layout(table.operation->target());
+  int last_range_index = -1;
   const size_t batch_size = options.batch_tablet_count;
   for (int slot = 0; slot < slot_ids.size() && std::cmp_less(placements.slots_size(), batch_size);
        ++slot) {
     if (placer.HasUsedStepBudget()) break;
     if (slot_ids[slot] != 0) continue;
+    const int range_index = layout.GetPosition(slot).range_index;
+    if (table.IsVisible() && std::exchange(last_range_index, range_index) != range_index) {
+      placer.StartAddedRange(table_id);
+    }
     placements.add_slots(slot);
     for (const ServerId server_id :
          placer.PlaceTablet(table_id, table.GetReplicationFactor(), slot_ids.size())) {
@@ -149,6 +177,29 @@ TableId ClusterModel::CreateTable(const std::string& name, uint32_t bucket_count
   NYALA_CHECK(table_id.ok(), table_id.status().ToString());
   FinishOperation(*table_id);
   return *table_id;
+}
+
+void ClusterModel::ReserveSplit(TabletId parent_id, int64_t id) {
+  proto::CatalogCommand command;
+  proto::TableSplits& splits = *command.mutable_reserve_splits();
+  splits.set_table_id(catalog.tablets().Find(parent_id)->table_id.value());
+  splits.add_splits()->set_parent_tablet_id(parent_id.value());
+  splits.mutable_splits(0)->mutable_split()->set_split_key(EncodePrimaryKey(id));
+  ApplyCommand(std::move(command));
+}
+
+std::array<TabletId, 2> ClusterModel::PublishSplit(TabletId parent_id) {
+  SplitRecord record = catalog.reserved_splits().at(parent_id);
+  for (const Member& member : GetConfiguration(parent_id).members) {
+    record.split.add_voter_ids(member.id.server_id.value());
+  }
+  proto::CatalogCommand command;
+  proto::TableSplits& splits = *command.mutable_publish_splits();
+  splits.set_table_id(record.table_id.value());
+  splits.add_splits()->set_parent_tablet_id(parent_id.value());
+  *splits.mutable_splits(0)->mutable_split() = record.split;
+  ApplyCommand(std::move(command));
+  return GetChildIds(record.split);
 }
 
 void ClusterModel::ReportReplica(ServerId server_id, TabletId tablet_id,
@@ -279,7 +330,8 @@ std::vector<Replacement> PlanAllRepairs(ClusterModel& model, RepairPlanner& plan
 }
 
 size_t BalanceReplicas(ClusterModel& model) {
-  ReplicaBalancer balancer(model.catalog, model.view, model.pending, model.options, model.random);
+  ReplicaBalancer balancer(model.catalog, model.view, model.pending, model.ledger, model.options,
+                           model.random);
   size_t move_count = 0;
   for (int tick = 0; !balancer.IsIdle(); ++tick) {
     NYALA_CHECK(tick < 100'000, "replica balancing does not settle");
@@ -294,7 +346,7 @@ size_t BalanceReplicas(ClusterModel& model) {
 }
 
 size_t BalanceLeaders(ClusterModel& model) {
-  LeaderBalancer balancer(model.catalog, model.view, model.options, model.random);
+  LeaderBalancer balancer(model.catalog, model.view, model.ledger, model.options, model.random);
   size_t transfer_count = 0;
   for (int tick = 0; !balancer.IsIdle(); ++tick) {
     NYALA_CHECK(tick < 100'000, "leader balancing does not settle");

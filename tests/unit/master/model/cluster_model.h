@@ -1,6 +1,7 @@
 // A catalog and a view that a test drives directly, with tablet servers that obey at once.
 #pragma once
 
+#include <array>
 #include <map>
 #include <set>
 #include <vector>
@@ -36,6 +37,9 @@ class ClusterModel {
     capacities_[server_id] = byte_count;
   }
 
+  // From now on, each server reports its replicas' `tablet_bytes`, and its leaders' `loads`.
+  void ReportLoads(const std::map<TabletId, TabletLoad>& loads);
+
   // The server's next incremental heartbeat.
   proto::HeartbeatRequest MakeHeartbeat(ServerId server_id);
 
@@ -65,6 +69,15 @@ class ClusterModel {
   TableId CreateTable(const std::string& name, uint32_t bucket_count, int range_count = 1,
                       uint32_t replication_factor = 3);
 
+  // Splits at EncodePrimaryKey(id).
+
+  void ReserveSplit(TabletId parent_id, int64_t id);
+  std::array<TabletId, 2> PublishSplit(TabletId parent_id);  // Returns the children.
+  std::array<TabletId, 2> SplitTablet(TabletId parent_id, int64_t id) {
+    ReserveSplit(parent_id, id);
+    return PublishSplit(parent_id);
+  }
+
   // Tablets.
 
   const Configuration& GetConfiguration(TabletId tablet_id) const {
@@ -90,6 +103,7 @@ class ClusterModel {
   Catalog catalog;
   ClusterView view{catalog, options};
   PendingReplacements pending;
+  LoadLedger ledger{catalog, view};
   std::map<TabletId, uint64_t> tablet_bytes;  // Reported with each election.
   uint64_t last_request_id = 0;
   Timestamp last_timestamp = 0;

@@ -56,6 +56,18 @@ proto::CreateTableRequest MakeWideCreateRequest(uint32_t bucket_count, int added
   return request;
 }
 
+std::string EncodePrimaryKey(int64_t id, int64_t time) {
+  return *schema::EncodeKey(*MakeSchema(), std::vector<schema::Value>{id, time});
+}
+
+proto::SplitTableRequest MakeSplitRequest(uint64_t table_id, const std::vector<int64_t>& ids,
+                                          int64_t time) {
+  proto::SplitTableRequest request;
+  request.set_table_id(table_id);
+  for (const int64_t id : ids) request.add_primary_keys(EncodePrimaryKey(id, time));
+  return request;
+}
+
 std::string EncodeColumnAddition(const std::string& column_name) {
   return schema::SchemaAlteration{.add_columns = {{.name = column_name}}}.Encode();
 }

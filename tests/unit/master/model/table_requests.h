@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "proto/master.pb.h"
 
@@ -15,6 +16,12 @@ proto::CreateTableRequest MakeCreateRequest(const std::string& name, uint32_t bu
 
 // Each added column has a default of the maximum size.
 proto::CreateTableRequest MakeWideCreateRequest(uint32_t bucket_count, int added_column_count);
+
+std::string EncodePrimaryKey(int64_t id, int64_t time = 0);
+
+// Splits at (id, `time`) for each of `ids`.
+proto::SplitTableRequest MakeSplitRequest(uint64_t table_id, const std::vector<int64_t>& ids,
+                                          int64_t time = 0);
 
 std::string EncodeColumnAddition(const std::string& column_name);
 

@@ -71,6 +71,8 @@ final class NativeApi {
 
   static native long alterTable(long table, long alteration, long timeoutMillis);
 
+  static native long splitTablet(long table, long key, long timeoutMillis);
+
   static native void freeTable(long table);
 
   static native void exportTableSchema(long table, long schema);
@@ -80,6 +82,8 @@ final class NativeApi {
   static native long getColumnNames(long table);
 
   static native long getVersionColumn(long table);
+
+  static native long getAtomicKeyColumns(long table);
 
   static native long getRow(long table, long key, long timeoutMillis, long[] row);
 
@@ -97,11 +101,18 @@ final class NativeApi {
   static native long writeValues(
       long writer, int operation, long columns, long values, long timeoutMillis, long[] write);
 
+  static native long writeOperation(long writer, long operation, long timeoutMillis, long[] write);
+
+  static native long writeAtomically(
+      long writer, long operations, long timeoutMillis, long[] write);
+
   static native int waitForWrite(long write, long waitMillis);
 
   static native long getWriteResult(long write, long[] timestamp);
 
   static native long listRowErrors(long write);
+
+  static native long listIgnoredRows(long write);
 
   static native long retryWrite(long write, long timeoutMillis, long[] retry);
 
@@ -123,4 +134,26 @@ final class NativeApi {
   static native long readBatch(long scanner, long batch);
 
   static native void freeScanner(long scanner);
+
+  static native long streamChanges(long table, long options, long timeoutMillis, long[] stream);
+
+  static native long getStreamStartTimestamp(long stream);
+
+  static native long readChanges(long stream, long timeoutMillis, long[] batch);
+
+  static native void freeChangeStream(long stream);
+
+  static native long listDroppedRanges(long batch, long[] ranges);
+
+  static native long getChangeSchemaVersion(long batch);
+
+  static native void exportChangeSchema(long batch, long schema);
+
+  static native void exportChangeRows(long batch, long rows);
+
+  static native long getResolvedTimestamp(long batch);
+
+  static native long getChangeCursor(long batch);
+
+  static native void freeChangeBatch(long batch);
 }

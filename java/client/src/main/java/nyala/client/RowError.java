@@ -10,7 +10,11 @@ public record RowError(long index, Code code, String message) implements Seriali
     KEY_NOT_FOUND,
     INVALID_VALUE,
     NO_RANGE,
-    /** The row may be valid: the write failed after other rows were applied. */
-    NOT_WRITTEN
+    /**
+     * The row may be valid: the write failed after other rows were applied, or another row of its
+     * atomic write was rejected.
+     */
+    NOT_WRITTEN,
+    CONDITION_FAILED
   }
 }

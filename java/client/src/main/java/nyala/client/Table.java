@@ -52,11 +52,30 @@ public final class Table {
     }
   }
 
+  public List<String> getAtomicKeyColumns() {
+    try (Arena arena = new Arena()) {
+      long names = NativeApi.getAtomicKeyColumns(arena.addHandle(handle));
+      return ValueList.takeValues(names, String.class);
+    }
+  }
+
   /** Applies all steps of the alteration, or none. */
   public void alter(TableAlteration alteration) {
     try (Arena arena = new Arena()) {
       long steps = alteration.copyTo(arena);
       NativeApi.throwIfError(NativeApi.alterTable(arena.addHandle(handle), steps, timeoutMillis));
+    }
+  }
+
+  /**
+   * Splits the tablet that has these values of the key columns, so that they are the first key of a
+   * tablet. Idempotent. If the table has atomic key columns, only those count, and they suffice.
+   */
+  public void splitTablet(Object... key) {
+    try (Arena arena = new Arena()) {
+      long table = arena.addHandle(handle);
+      long keyList = arena.addValues(Arrays.asList(key));
+      NativeApi.throwIfError(NativeApi.splitTablet(table, keyList, timeoutMillis));
     }
   }
 
@@ -80,13 +99,32 @@ public final class Table {
     }
   }
 
+  /** Writes the rows, each atomically. Returns or throws as {@link WriteFuture#getResult} does. */
+  public WriteResult write(RowOperation operation) {
+    try (Handle writer = createWriterHandle()) {
+      return startWrite(writer, operation).getResult();
+    }
+  }
+
+  /**
+   * Applies all rows, in order and at one timestamp, or none. They must be equal in the atomic key
+   * columns. Row indexes count across the operations. If one row is rejected, the others get {@link
+   * RowError.Code#NOT_WRITTEN}.
+   */
+  public WriteResult writeAtomically(List<RowOperation> operations) {
+    try (Handle writer = createWriterHandle()) {
+      return startAtomicWrite(writer, operations).getResult();
+    }
+  }
+
   public Writer createWriter() {
     return createWriter(error -> false);
   }
 
   /**
    * The writer passes each rejected row to {@code isTolerated}, and throws only for the others. It
-   * always throws for {@link RowError.Code#NOT_WRITTEN}.
+   * always throws for {@link RowError.Code#NOT_WRITTEN}, except in an atomic write, where only the
+   * row that has caused the rejection counts.
    */
   public Writer createWriter(Predicate<RowError> isTolerated) {
     return new Writer(this, dependents.addHandle(createWriterHandle()), isTolerated);
@@ -159,6 +197,17 @@ public final class Table {
     }
   }
 
+  /** Starts to follow every version that a snapshot can see after a timestamp or a cursor. */
+  public ChangeStream streamChanges(ChangeStreamOptions options) {
+    try (Arena arena = new Arena()) {
+      long table = arena.addHandle(handle);
+      long nativeOptions = options.copyTo(arena);
+      long stream =
+          getOutput(output -> NativeApi.streamChanges(table, nativeOptions, timeoutMillis, output));
+      return new ChangeStream(stream, timeoutMillis, dependents);
+    }
+  }
+
   static void checkValueCount(List<String> columns, Object[] values) {
     if (values.length != columns.size() || values.length == 0) {
       throw new IllegalArgumentException(
@@ -175,6 +224,24 @@ public final class Table {
       return new WriteFuture(
           getOutput(
               write -> NativeApi.writeArrow(writer, code, schema, array, timeoutMillis, write)));
+    }
+  }
+
+  WriteFuture startWrite(Handle writerHandle, RowOperation operation) {
+    try (Arena arena = new Arena()) {
+      long writer = arena.addHandle(writerHandle);
+      long address = operation.copyTo(arena);
+      return new WriteFuture(
+          getOutput(write -> NativeApi.writeOperation(writer, address, timeoutMillis, write)));
+    }
+  }
+
+  WriteFuture startAtomicWrite(Handle writerHandle, List<RowOperation> operations) {
+    try (Arena arena = new Arena()) {
+      long writer = arena.addHandle(writerHandle);
+      long address = arena.addPointers(List.copyOf(operations), each -> each.copyTo(arena));
+      return new WriteFuture(
+          getOutput(write -> NativeApi.writeAtomically(writer, address, timeoutMillis, write)));
     }
   }
 

@@ -9,6 +9,7 @@ public final class TableDefinition extends TableSettings<TableDefinition> {
   private List<String> rangeColumns;
   private String versionColumn;
   private long replicationFactor;
+  private List<String> atomicKeyColumns;
 
   public TableDefinition(String name) {
     setName(name);
@@ -38,6 +39,15 @@ public final class TableDefinition extends TableSettings<TableDefinition> {
     return this;
   }
 
+  /**
+   * Rows that are equal in these first key columns always share a tablet, for {@link
+   * Table#writeAtomically}. Only they can be hash or range columns.
+   */
+  public TableDefinition setAtomicKeyColumns(String... names) {
+    atomicKeyColumns = List.of(names);
+    return this;
+  }
+
   /** The default is 3. */
   public TableDefinition setReplicationFactor(int factor) {
     replicationFactor = NativeApi.checkMinimum("the replication factor", factor, 1);
@@ -56,6 +66,7 @@ public final class TableDefinition extends TableSettings<TableDefinition> {
         arena.addNames(hashColumns),
         arena.addNames(rangeColumns),
         arena.addText(versionColumn),
-        replicationFactor);
+        replicationFactor,
+        arena.addNames(atomicKeyColumns));
   }
 }

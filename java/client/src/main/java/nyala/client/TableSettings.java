@@ -17,6 +17,7 @@ public abstract sealed class TableSettings<T extends TableSettings<T>>
   private RollingRanges rollingRanges;
   private long hashBucketCount;
   private long historyRetentionMillis;
+  private long autoSplit;
 
   /** Names a new table, or renames an existing one. */
   public T setName(String name) {
@@ -61,6 +62,12 @@ public abstract sealed class TableSettings<T extends TableSettings<T>>
     return getSelf();
   }
 
+  /** Sets whether large and busy tablets are split, which they are in a new table. */
+  public T setAutoSplit(boolean isEnabled) {
+    autoSplit = isEnabled ? 1 : -1;
+    return getSelf();
+  }
+
   abstract T getSelf();
 
   /** Adds a struct of a NyalaTableSettings and {@code laterFields}. */
@@ -73,7 +80,8 @@ public abstract sealed class TableSettings<T extends TableSettings<T>>
             arena.addPointers(newRanges, range -> range.copyTo(arena)),
             rollingRanges == null ? 0 : rollingRanges.copyTo(arena),
             hashBucketCount,
-            historyRetentionMillis);
+            historyRetentionMillis,
+            autoSplit);
     return arena.addStruct(LongStream.concat(fields, LongStream.of(laterFields)).toArray());
   }
 }

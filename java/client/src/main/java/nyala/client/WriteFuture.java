@@ -14,7 +14,7 @@ public final class WriteFuture {
   private final Handle handle;
   private volatile Result result;
 
-  private record Result(long timestamp, NyalaException error) {}
+  private record Result(long timestamp, List<Long> ignoredRows, NyalaException error) {}
 
   WriteFuture(long address) {
     handle = new Handle(address, NativeApi::freeWrite);
@@ -41,6 +41,11 @@ public final class WriteFuture {
       throw result.error();
     }
     return result.timestamp();
+  }
+
+  /** Like {@link #get}, with the whole result. */
+  public WriteResult getResult() {
+    return new WriteResult(get(), result.ignoredRows());
   }
 
   long retry(Duration timeout) {
@@ -72,8 +77,11 @@ public final class WriteFuture {
     long[] timestamp = new long[1];
     long nativeError = NativeApi.getWriteResult(write, timestamp);
     NyalaException error = nativeError == 0 ? null : NativeApi.convertError(nativeError);
+    List<Long> ignoredRows = ValueList.takeValues(NativeApi.listIgnoredRows(write), Long.class);
     if (error != null && error.getCode() == NyalaException.Code.ROW_ERRORS) {
-      error = new RowErrorsException(error.getMessage(), timestamp[0], readRowErrors(write));
+      error =
+          new RowErrorsException(
+              error.getMessage(), timestamp[0], readRowErrors(write), ignoredRows);
     }
     if (error != null && error.getCode() == NyalaException.Code.OUTCOME_UNKNOWN) {
       error =
@@ -82,7 +90,7 @@ public final class WriteFuture {
     } else {
       handle.close();
     }
-    result = new Result(timestamp[0], error);
+    result = new Result(timestamp[0], ignoredRows, error);
     return result;
   }
 

@@ -18,7 +18,8 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 public final class Writer implements AutoCloseable {
   private static final int BATCH_BYTES = 2 << 20;
 
-  private record PendingWrite(WriteFuture future, Map<Long, Runnable> callbacksByRowIndex) {}
+  private record PendingWrite(
+      WriteFuture future, Map<Long, Runnable> callbacksByRowIndex, boolean isAtomic) {}
 
   private final Table table;
   private final Handle handle;
@@ -40,8 +41,24 @@ public final class Writer implements AutoCloseable {
   public WriteFuture writeBatch(Operation operation, VectorSchemaRoot rows) {
     sendBufferedRows();
     WriteFuture write = table.startBatchWrite(handle, operation, rows);
-    pendingWrites.add(new PendingWrite(write, Map.of()));
+    pendingWrites.add(new PendingWrite(write, Map.of(), false));
     rows.clear();
+    return write;
+  }
+
+  /** Starts {@link Table#write}. */
+  public WriteFuture write(RowOperation operation) {
+    sendBufferedRows();
+    WriteFuture write = table.startWrite(handle, operation);
+    pendingWrites.add(new PendingWrite(write, Map.of(), false));
+    return write;
+  }
+
+  /** Starts {@link Table#writeAtomically}. */
+  public WriteFuture writeAtomically(List<RowOperation> operations) {
+    sendBufferedRows();
+    WriteFuture write = table.startAtomicWrite(handle, operations);
+    pendingWrites.add(new PendingWrite(write, Map.of(), true));
     return write;
   }
 
@@ -113,7 +130,7 @@ public final class Writer implements AutoCloseable {
     if (bufferedValues.getByteCount() > 0) {
       WriteFuture write =
           table.startValueWrite(handle, bufferedOperation, bufferedColumns, bufferedValues);
-      pendingWrites.add(new PendingWrite(write, bufferedCallbacks));
+      pendingWrites.add(new PendingWrite(write, bufferedCallbacks, false));
       bufferedValues.clear();
       bufferedCallbacks = new HashMap<>();
       bufferedRowCount = 0;
@@ -127,15 +144,20 @@ public final class Writer implements AutoCloseable {
     } catch (RowErrorsException exception) {
       Map<Long, Runnable> callbacks = pendingWrites.element().callbacksByRowIndex();
       exception.getErrors().forEach(error -> callbacks.getOrDefault(error.index(), () -> {}).run());
+      boolean isAtomic = pendingWrites.element().isAtomic();
       List<RowError> errors =
           exception.getErrors().stream()
               .filter(
-                  error -> error.code() == RowError.Code.NOT_WRITTEN || !isTolerated.test(error))
+                  error ->
+                      error.code() == RowError.Code.NOT_WRITTEN
+                          ? !isAtomic
+                          : !isTolerated.test(error))
               .toList();
       if (!errors.isEmpty()) {
         String message =
             errors.size() + " rows were rejected; the first: " + errors.get(0).message();
-        throw new RowErrorsException(message, exception.getTimestamp(), errors);
+        throw new RowErrorsException(
+            message, exception.getTimestamp(), errors, exception.getIgnoredRows());
       }
     } finally {
       if (write.isDone()) {

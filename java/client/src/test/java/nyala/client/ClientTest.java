@@ -406,6 +406,19 @@ class ClientTest {
   }
 
   @Test
+  void splitAddsTabletAndKeepsEarlierTokensValid() {
+    Table table = client.createTable(definition);
+    table.writeRow(Operation.UPSERT, COLUMNS, 1, 5);
+    final List<byte[]> tokens = table.createScanTokens(new ScanOptions());
+    table.splitTablet(1);
+    assertThrows(NyalaException.class, () -> table.splitTablet(1, 2));
+    assertThat(table.createScanTokens(new ScanOptions())).hasSize(tokens.size() + 1);
+    assertThat(tokens)
+        .flatExtracting(token -> readRows(client.openScanToken(token)))
+        .containsExactly(List.of(1L, 5L));
+  }
+
+  @Test
   void alterationAppliesEveryStep() {
     LocalDate today = LocalDate.now(ZoneOffset.UTC);
     definition.addColumn("day", Types.MinorType.DATEDAY.getType()).setPrimaryKey("id", "day");
@@ -419,10 +432,12 @@ class ClientTest {
             .addColumn(Field.notNullable("count", INT64), 9)
             .dropRange(Range.of(null, today))
             .setHashBucketCount(2)
+            .setAutoSplit(false)
             .setHistoryRetention(Duration.ofHours(5))
             .setRollingRanges(new RollingRanges(Duration.ofDays(1), Duration.ofDays(7), 2)));
     assertThat(CLUSTER.runScript("nyala table describe altered"))
         .contains("2 buckets of key", "every 1d, 2 ahead, dropped after 7d", "5 hours")
+        .contains("Automatic splits: off")
         .doesNotContain("unbounded");
     LocalDate tomorrow = today.plusDays(1);
     table.writeRow(Operation.INSERT, table.getPrimaryKey(), 1, tomorrow);

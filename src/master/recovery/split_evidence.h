@@ -1,0 +1,16 @@
+// Reconstructs the splits of a table's partitions for a recovery of the catalog.
+#pragma once
+
+#include "master/recovery/tablet_evidence.h"
+
+namespace nyala::master {
+
+// Makes `partition`, the evidence of a root, stand for all of the root's descendants. Those come
+// from `table` in `copy`, and from `reported_tablets`, which are the partition's tablets that have
+// a replica. A tablet is current unless one with a higher ID overlaps it, so a parent never serves
+// beside a child.
+void CollectSplitEvidence(const Catalog& copy, const Table& table,
+                          const ReportedTablets& reported_tablets, const TabletInventory& inventory,
+                          TabletEvidence& partition);
+
+}  // namespace nyala::master

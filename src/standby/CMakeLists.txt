@@ -1,0 +1,1 @@
+nyala_add_library(standby nyala_client_core)
