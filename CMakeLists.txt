@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(nyala VERSION 0.5.0 LANGUAGES CXX)
+project(nyala VERSION 0.6.0 LANGUAGES CXX)
 
 option(NYALA_BUILD_TESTS "Build the unit and simulation tests" ON)
 set(NYALA_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined or thread")

@@ -30,8 +30,8 @@ SANITIZED_DIRECTORY := $(BUILD_DIRECTORY)-sanitized
 THREADS_DIRECTORY := $(BUILD_DIRECTORY)-threads
 FUZZ_DIRECTORY := $(BUILD_DIRECTORY)-fuzz
 FUZZ_SECONDS ?= 20
-# The last release, 0.4.0.
-PREVIOUS_COMMIT ?= c7b0edb6
+# The last release, 0.5.0.
+PREVIOUS_COMMIT ?= c3bcac13
 PREVIOUS_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/release-$(PREVIOUS_COMMIT)
 MINIMUM_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/minimum-versions
 MINIMUM_VERSION_TESTS ?= tests/cluster/test_security.py $(patsubst %,tests/python/test_%.py, \

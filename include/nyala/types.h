@@ -75,7 +75,7 @@ struct TableDefinition {
   std::vector<std::string> atomic_key_columns;
   std::vector<Range> ranges;  // Instead of `range_bounds` and `range_splits`. May leave gaps.
   std::optional<RollingRanges> rolling_ranges;  // Divides a last range without an upper bound.
-  // The masters split large and busy tablets. Clients before release 0.5.0 cannot use such a table
+  // The masters split large and busy tablets. Clients before release 0.6.0 cannot use such a table
   // after its first split.
   bool auto_split = true;
 };

@@ -4,7 +4,7 @@
   <parent>
     <groupId>nyala</groupId>
     <artifactId>nyala-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>nyala-ycsb</artifactId>
   <description>The YCSB binding, bundled with YCSB.</description>

@@ -19,7 +19,9 @@ inline constexpr FeatureLevel kRangeOptionsFeatureLevel = 2;
 inline constexpr FeatureLevel kFencingFeatureLevel = 3;
 // The formats and messages of release 0.5.0, likewise.
 inline constexpr FeatureLevel kRelease05FeatureLevel = 4;
-inline constexpr FeatureLevel kLatestFeatureLevel = kRelease05FeatureLevel;
+// The formats and messages of release 0.6.0, likewise.
+inline constexpr FeatureLevel kRelease06FeatureLevel = 5;
+inline constexpr FeatureLevel kLatestFeatureLevel = kRelease06FeatureLevel;
 
 // The levels at which a program can work.
 struct FeatureLevelRange {

@@ -64,7 +64,7 @@ absl::Status CheckSplitSupport(const Table& table, const proto::GetLocationsRequ
   if (request.supports_splits() || table.children.empty()) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrCat(
       "table '", table.info.name(),
-      "' has split tablets, which need a client of release 0.5.0 or later; upgrade this client"));
+      "' has split tablets, which need a client of release 0.6.0 or later; upgrade this client"));
 }
 
 proto::GetLocationsResponse ListLocations(const Catalog& catalog, const ClusterView& view,

@@ -163,31 +163,31 @@ void UpgradeService::WaitForSyncedLevels(Survey& survey) {
 absl::Status UpgradeService::CheckRequest(const proto::CreateTableRequest& request) const {
   // Rows that precede a new cluster's level would be stored without the features of that level.
   NYALA_RETURN_IF_ERROR(CheckLevel(kInitialFeatureLevel, "tables"));
-  if (request.has_standby()) return CheckLevel(kRelease05FeatureLevel, "standby tables");
+  if (request.has_standby()) return CheckLevel(kRelease06FeatureLevel, "standby tables");
   if (const auto schema = schema::Schema::Decode(request.schema());
       schema.ok() && (*schema)->atomic_key_column_count() != 0) {
-    return CheckLevel(kRelease05FeatureLevel, "atomic_key_columns");
+    return CheckLevel(kRelease06FeatureLevel, "atomic_key_columns");
   }
   return CheckRangeOptions(request.has_rolling_ranges() || HasBucketCounts(request.ranges()));
 }
 
 absl::Status UpgradeService::CheckRequest(const proto::AlterTableRequest& request) const {
-  if (request.has_is_read_only()) return CheckLevel(kRelease05FeatureLevel, "read-only tables");
-  if (request.auto_split()) return CheckLevel(kRelease05FeatureLevel, "tablet splits");
+  if (request.has_is_read_only()) return CheckLevel(kRelease06FeatureLevel, "read-only tables");
+  if (request.auto_split()) return CheckLevel(kRelease06FeatureLevel, "tablet splits");
   return CheckRangeOptions(request.has_rolling_ranges() || HasBucketCounts(request.add_ranges()) ||
                            request.bucket_count() != 0 || request.history_retention_ms() != 0);
 }
 
 absl::Status UpgradeService::CheckRequest(const proto::SplitTableRequest& /*request*/) const {
-  return CheckLevel(kRelease05FeatureLevel, "tablet splits");
+  return CheckLevel(kRelease06FeatureLevel, "tablet splits");
 }
 
 absl::Status UpgradeService::CheckRequest(const proto::PurgeTableRequest& /*request*/) const {
-  return CheckLevel(kRelease05FeatureLevel, "purges");
+  return CheckLevel(kRelease06FeatureLevel, "purges");
 }
 
 absl::Status UpgradeService::CheckRequest(const proto::ChangeAccessRequest& /*request*/) const {
-  return CheckLevel(kRelease05FeatureLevel, "grants and revocations");
+  return CheckLevel(kRelease06FeatureLevel, "grants and revocations");
 }
 
 absl::Status UpgradeService::CheckRangeOptions(bool are_used) const {

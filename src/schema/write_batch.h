@@ -5,7 +5,7 @@
 // unless the table has a version column. Only a conditional row has the length-prefixed condition.
 //
 // An *atomic group* has the form of one row. Its value is a batch, and its key is that of the
-// batch's first row. Conditions and groups need kRelease05FeatureLevel, and are never logged.
+// batch's first row. Conditions and groups need kRelease06FeatureLevel, and are never logged.
 #pragma once
 
 #include <span>

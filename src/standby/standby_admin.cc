@@ -24,7 +24,7 @@ absl::Status CheckStreamable(const TableDescription& table) {
 
 // A master of an earlier release would ignore the fields of the request.
 absl::Status CheckLevel(const proto::GetClusterStatusResponse& cluster) {
-  return CheckClusterLevel(cluster.feature_level(), kRelease05FeatureLevel, "standby tables");
+  return CheckClusterLevel(cluster.feature_level(), kRelease06FeatureLevel, "standby tables");
 }
 
 }  // namespace

@@ -46,7 +46,7 @@ struct StorageOptions {
   // Returns `segment` with the formats of the current feature level. Called on the loop.
   SegmentOptions GetSegmentOptions() const {
     SegmentOptions result = segment;
-    if (get_feature_level() < kRelease05FeatureLevel) {
+    if (get_feature_level() < kRelease06FeatureLevel) {
       result.fast_encodings = result.compact_encodings = EncodingSet::kBasic;
       result.min_row_group_segment_bytes = UINT64_MAX;
       result.min_derived_row_count = UINT32_MAX;

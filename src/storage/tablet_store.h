@@ -139,7 +139,7 @@ class TabletStore {
 
   // Raises the history floor, whatever the retention and the pins, and rewrites all segments in the
   // background. Requires that all versions up to `bounds.timestamp` were applied, and
-  // kRelease05FeatureLevel. Has no effect while IsPurging().
+  // kRelease06FeatureLevel. Has no effect while IsPurging().
   virtual void StartPurge(PurgeBounds bounds) = 0;
   // From StartPurge() until a snapshot has the result.
   virtual bool IsPurging() const = 0;

@@ -57,8 +57,8 @@ void PurgeService::HandlePurgeServer(const Request& request, rpc::ServerCallPtr 
   if (!host.IsActive()) {
     return call->RespondWithError(absl::UnavailableError(host.DescribeInactivity()));
   }
-  if (host.GetFeatureLevel() < kRelease05FeatureLevel) {
-    response.set_remaining_work(absl::StrCat("waiting for feature level ", kRelease05FeatureLevel));
+  if (host.GetFeatureLevel() < kRelease06FeatureLevel) {
+    response.set_remaining_work(absl::StrCat("waiting for feature level ", kRelease06FeatureLevel));
   } else if (request.stage() != Request::CLOCK) {
     AdvancePurge(request, response);
   }

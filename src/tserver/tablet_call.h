@@ -106,7 +106,7 @@ class TabletCall : public std::enable_shared_from_this<TabletCall<Response>> {
     if (result.error().code() != proto::TabletError::TABLET_SPLIT) return;
     *result.mutable_error() = MakeTabletError(
         proto::TabletError::INVALID_REQUEST,
-        result.error().message() + ", so its table needs a client of release 0.5.0 or later");
+        result.error().message() + ", so its table needs a client of release 0.6.0 or later");
   }
 
   void CountResults(size_t tablet_count) {

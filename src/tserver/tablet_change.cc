@@ -69,9 +69,9 @@ absl::Status ValidateSplit(const Tablet& tablet, const proto::TabletSplit& split
 
 // Every error passes.
 absl::StatusOr<std::vector<ServerId>> ListChildVoters(const Tablet& tablet) {
-  if (tablet.context().host->GetFeatureLevel() < kRelease05FeatureLevel) {
+  if (tablet.context().host->GetFeatureLevel() < kRelease06FeatureLevel) {
     return absl::UnavailableError(
-        absl::StrCat("the server has not reached feature level ", kRelease05FeatureLevel));
+        absl::StrCat("the server has not reached feature level ", kRelease06FeatureLevel));
   }
   // The children exist only once a majority has flushed.
   NYALA_RETURN_IF_ERROR(tablet.replica().CheckDiskSpace());

@@ -83,7 +83,7 @@ bool TabletCommand::IsKnown(std::string_view payload) {
          ((kind == kAttemptWriteKind || kind == Kind::kRecordDrop) &&
           GetRelease().feature_levels.max >= kFencingFeatureLevel) ||
          (kind >= Kind::kFlush && kind <= Kind::kReleaseRows &&
-          GetRelease().feature_levels.max >= kRelease05FeatureLevel);
+          GetRelease().feature_levels.max >= kRelease06FeatureLevel);
 }
 
 WriterId TabletCommand::PeekWriterId(std::string_view payload) {

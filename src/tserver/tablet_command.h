@@ -32,7 +32,7 @@ struct TabletCommand {
     kPatchSchema = 4,
     kPatchTable = 5,
     kRecordDrop = 7,  // Needs kFencingFeatureLevel.
-    kFlush = 8,       // These need kRelease05FeatureLevel.
+    kFlush = 8,       // These need kRelease06FeatureLevel.
     kSplit = 9,
     kReleaseRows = 10
   };

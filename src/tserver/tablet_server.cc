@@ -120,7 +120,7 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
   }
 
   void MarkSnapshotRecovered(replication::Snapshot& snapshot) override {
-    if (host_->GetFeatureLevel() < kRelease05FeatureLevel) return;
+    if (host_->GetFeatureLevel() < kRelease06FeatureLevel) return;
     SetRecoveryTimestamp(context_.GetHybridClock().IssueTimestamp(), snapshot.state);
   }
 

@@ -15,9 +15,9 @@ constexpr uint8_t kSnapshotFormatVersion = 2;
 constexpr uint8_t kAttemptRecordsFormatVersion = 3;
 // Likewise, and the highest dropped tablet ID follows the attempt records.
 constexpr uint8_t kDropRecordFormatVersion = 4;
-// Likewise, and the origin and the split follow. From kRelease05FeatureLevel.
+// Likewise, and the origin and the split follow. From kRelease06FeatureLevel.
 constexpr uint8_t kSplitFormatVersion = 5;
-// It and a recovery timestamp precede a state of any version. From kRelease05FeatureLevel.
+// It and a recovery timestamp precede a state of any version. From kRelease06FeatureLevel.
 constexpr char kRecoveryTag = 64;
 
 Timestamp ReadRecoveryTimestamp(ByteReader& reader) {

@@ -64,7 +64,7 @@ std::string EncodeInitialTabletState(const schema::KeyRange& partition,
 std::string EncodeTabletState(const TabletState& state, RetryRecords& retry_records,
                               const AttemptRecords& attempt_records);
 
-// Replaces that of the encoded state `encoded`. Requires kRelease05FeatureLevel.
+// Replaces that of the encoded state `encoded`. Requires kRelease06FeatureLevel.
 void SetRecoveryTimestamp(Timestamp timestamp, std::string& encoded);
 
 // Returns nullopt if the state is malformed, or has an unknown format version.

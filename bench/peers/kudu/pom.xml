@@ -5,7 +5,7 @@
   <parent>
     <groupId>nyala</groupId>
     <artifactId>nyala-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
     <relativePath>../../../java</relativePath>
   </parent>
   <artifactId>kudu-adapter</artifactId>

@@ -118,10 +118,10 @@ void CatalogClient::CreateTable(const TableDefinition& definition, MonotonicTime
   absl::StatusOr<proto::CreateTableRequest> request = MakeCreateTableRequest(definition);
   if (!request.ok()) return on_done(AddTableName({.name = definition.name}, request.status()));
   // A master of an earlier release would ignore the atomic key columns.
-  if (!definition.atomic_key_columns.empty() && context_.feature_level() < kRelease05FeatureLevel) {
+  if (!definition.atomic_key_columns.empty() && context_.feature_level() < kRelease06FeatureLevel) {
     return FetchFeatureLevel(deadline, [this, definition, deadline,
                                         on_done = std::move(on_done)](absl::Status status) mutable {
-      status.Update(CheckClusterLevel(context_.feature_level(), kRelease05FeatureLevel,
+      status.Update(CheckClusterLevel(context_.feature_level(), kRelease06FeatureLevel,
                                       "atomic_key_columns"));
       status.ok() ? CreateTable(definition, deadline, std::move(on_done)) : on_done(status);
     });

@@ -46,7 +46,7 @@ void TableWriter::BindOperations() {
     const EncodedRows& rows = *operation->encoded_rows();
     absl::Status status = rows.status();
     if (operation->HasConditionsOrGroup()) {
-      status.Update(CheckClusterLevel(services_.context.feature_level(), kRelease05FeatureLevel,
+      status.Update(CheckClusterLevel(services_.context.feature_level(), kRelease06FeatureLevel,
                                       "conditional and atomic writes"));
     }
     if ((rows.HasInvalidRows() || !status.ok()) && !operation->is_schema_checked) {

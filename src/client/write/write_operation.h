@@ -61,7 +61,7 @@ class WriteOperation {
 
   bool was_encoded_again() const { return was_encoded_again_; }
 
-  // Whether the rows must not be sent to a cluster below kRelease05FeatureLevel.
+  // Whether the rows must not be sent to a cluster below kRelease06FeatureLevel.
   bool HasConditionsOrGroup() const;
 
   // Fails if the rows must not be sent with the schema version of `table`.

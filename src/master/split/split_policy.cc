@@ -36,7 +36,7 @@ SplitPolicy::SplitPolicy(const Catalog& catalog, const ClusterView& view,
 bool SplitPolicy::IsEnabled(TableId table_id) const {
   const Table* table = catalog_.FindVisibleTable(table_id);
   return table != nullptr && table->info.auto_split() && table->GetLatestInfo().auto_split() &&
-         catalog_.feature_level() >= kRelease05FeatureLevel;
+         catalog_.feature_level() >= kRelease06FeatureLevel;
 }
 
 bool SplitPolicy::IsEnabled(TabletId tablet_id) const {

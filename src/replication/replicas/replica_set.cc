@@ -142,7 +142,7 @@ void ReplicaSet::StoreChildTombstone(TabletId tablet_id, HostedReplica* replica)
     const Timestamp timestamp = replica->GetStateMachine().GetCreationTimestamp();
     if (timestamp != 0) state.AddChildTombstone(tablet_id, timestamp);
   } else if (state.damaged_replicas().contains(tablet_id) &&
-             state.GetFeatureLevel() >= kRelease05FeatureLevel) {
+             state.GetFeatureLevel() >= kRelease06FeatureLevel) {
     // The lost checkpoint may have been that of a child.
     state.AddChildTombstone(tablet_id, environment_.hybrid_clock.GetLatestTimestamp());
   }

@@ -17,7 +17,7 @@ constexpr size_t kUnusedSummaryBytes = 64;
 constexpr uint8_t kClipTag = 64;
 
 // Only the first clip of a snapshot has the keys. `keys` is null before it.
-// It and the purged bounds precede a snapshot of any version. From kRelease05FeatureLevel.
+// It and the purged bounds precede a snapshot of any version. From kRelease06FeatureLevel.
 constexpr char kPurgeTag = 65;
 
 void AppendClip(const SegmentClip& clip, std::shared_ptr<const schema::KeyRange>& keys,
@@ -129,7 +129,7 @@ StoreSnapshot EncodeSnapshot(Timestamp last_timestamp, Timestamp history_floor,
   StoreSnapshot snapshot;
   std::shared_ptr<const schema::KeyRange> clip_keys;
   const size_t segment_count = segments.live.size() + segments.history.size();
-  const bool has_vectors = feature_level >= kRelease05FeatureLevel &&
+  const bool has_vectors = feature_level >= kRelease06FeatureLevel &&
                            std::ranges::any_of(segments.live, [](const SegmentRef& segment) {
                              return segment->garbage.counted_through != 0;
                            });

@@ -97,7 +97,7 @@ class ChangeCall : public TabletCall<proto::ReadChangesResponse> {
   std::optional<proto::TabletError> CheckTablet(Tablet& tablet, Timestamp timestamp) {
     if (auto error = tablet.CheckAccess(request_.schema_version())) return error;
     // A forced recovery leaves no mark below this level.
-    if (context_.host->GetFeatureLevel() < kRelease05FeatureLevel) {
+    if (context_.host->GetFeatureLevel() < kRelease06FeatureLevel) {
       return MakeTabletError(proto::TabletError::INVALID_REQUEST,
                              "a change stream needs feature level 4; finalize the upgrade");
     }

@@ -177,7 +177,7 @@ void MasterReporter::SendHeartbeat(const LinkRef& link) {
   *request.mutable_disk() = space::ToProto(host_.GetSpaceStatus());
   request.set_memory_limit_bytes(std::max(options_.memory_limit_bytes, kMinProcessMemoryBytes));
   if (const proto::LoadReport& load = load_meter_.UpdateReport();
-      host_.GetFeatureLevel() >= kRelease05FeatureLevel) {
+      host_.GetFeatureLevel() >= kRelease06FeatureLevel) {
     *request.mutable_load() = load;
   }
   request.set_is_active(link->has_reported_active = host_.IsActive());

@@ -235,9 +235,9 @@ bool WritePipeline::ResolveWithoutExecuting(Write& write) {
     return true;
   }
   // A client sends these only once the masters have the level, so the server is about to reach it.
-  if (write.has_conditions_or_groups && context.host->GetFeatureLevel() < kRelease05FeatureLevel) {
+  if (write.has_conditions_or_groups && context.host->GetFeatureLevel() < kRelease06FeatureLevel) {
     RefuseFirstWrite(MakeOverloadedError(
-        absl::StrCat("the server has not reached feature level ", kRelease05FeatureLevel,
+        absl::StrCat("the server has not reached feature level ", kRelease06FeatureLevel,
                      ", which conditional and atomic writes need"),
         context.runtime.random.AddJitter(100ms)));
     return true;
@@ -464,7 +464,7 @@ void WritePipeline::ProposeFirstWrite() {
                      .max_bytes = write.rows.size() + write.max_merged_bytes,
                      .encodes_error_runs = has_fencing_formats,
                      .reports_ignored_rows =
-                         write.call->accepts_ignored_rows() && level >= kRelease05FeatureLevel,
+                         write.call->accepts_ignored_rows() && level >= kRelease06FeatureLevel,
                      .has_read_first_group = write.reads_first_group});
     // Earlier writes have used up the limit on values, so a new evaluation starts with this one.
     if (evaluated.lacks_value && !write.starts_evaluation) return evaluation_.reset();

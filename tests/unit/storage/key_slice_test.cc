@@ -46,11 +46,11 @@ uint64_t StoreAndScanNames(FeatureLevel feature_level, std::string_view last_nam
 
 TEST(KeySliceTest, NamesAreStoredOnceFromFeatureLevel4) {
   EXPECT_GT(StoreAndScanNames(kFencingFeatureLevel, ""), kRowCount * 40);
-  EXPECT_LT(StoreAndScanNames(kRelease05FeatureLevel, ""), kRowCount * 24);
+  EXPECT_LT(StoreAndScanNames(kRelease06FeatureLevel, ""), kRowCount * 24);
 }
 
 TEST(KeySliceTest, BlockWithAnEscapedByteStoresTheColumn) {
-  EXPECT_GT(StoreAndScanNames(kRelease05FeatureLevel, {"\0", 1}), kRowCount * 36);
+  EXPECT_GT(StoreAndScanNames(kRelease06FeatureLevel, {"\0", 1}), kRowCount * 36);
 }
 
 TEST(KeySliceTest, SliceThatExceedsAKeyIsRefused) {

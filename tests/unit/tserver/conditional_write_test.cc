@@ -59,14 +59,14 @@ TEST_F(ConditionalWriteTest, WaitsForTheFeatureLevel) {
   ExpectRefusal(EncodeConditionalDelete(condition), TabletError::OVERLOADED, "feature level 4");
   ExpectRefusal(EncodeGroup(EncodeRow(Operation::kDelete, 1)), TabletError::OVERLOADED, "level 4");
 
-  heartbeat_response_.set_feature_level(kRelease05FeatureLevel);
+  heartbeat_response_.set_feature_level(kRelease06FeatureLevel);
   world_.RunFor(2s);
   EXPECT_EQ(WriteRows(EncodeConditionalDelete(condition)).row_errors_size(), 0);
   EXPECT_EQ(GetRow(1), "absent");
 }
 
 TEST_F(ConditionalWriteTest, RejectsMalformedConditions) {
-  StartAtLevel(kRelease05FeatureLevel);
+  StartAtLevel(kRelease06FeatureLevel);
   ExpectRefusal(EncodeConditionalDelete(""), TabletError::INVALID_REQUEST, "malformed");
   // An unknown column, a truncated cell, and a cell of the wrong size.
   for (const char* condition : {"\x06", "\x03\x04x", "\x03\x01x"}) {
@@ -78,7 +78,7 @@ TEST_F(ConditionalWriteTest, RejectsMalformedConditions) {
 }
 
 TEST_F(ConditionalWriteTest, RefusesMalformedGroups) {
-  StartAtLevel(kRelease05FeatureLevel);
+  StartAtLevel(kRelease06FeatureLevel);
   const std::string row = EncodeRow(Operation::kDelete, 1);
   ExpectRefusal(EncodeGroup(row + EncodeRow(Operation::kInsert, 2, 0)),
                 TabletError::INVALID_REQUEST, "row 0 has (id=1) and row 1 has (id=2)");
@@ -87,13 +87,13 @@ TEST_F(ConditionalWriteTest, RefusesMalformedGroups) {
 }
 
 TEST_F(ConditionalWriteTest, RefusesGroupWithoutAtomicKeyColumns) {
-  StartAtLevel(kRelease05FeatureLevel, /*is_atomic=*/false);
+  StartAtLevel(kRelease06FeatureLevel, /*is_atomic=*/false);
   ExpectRefusal(EncodeGroup(EncodeRow(Operation::kDelete, 1)), TabletError::INVALID_REQUEST,
                 "created with atomic_key_columns");
 }
 
 TEST_F(ConditionalWriteTest, RefusesSplitWithinAPrefix) {
-  StartAtLevel(kRelease05FeatureLevel);
+  StartAtLevel(kRelease06FeatureLevel);
   proto::SplitTabletsRequest request;
   auto& tablet = *request.add_tablets();
   tablet.set_tablet_id(tablet_id_.value());

@@ -20,7 +20,7 @@ class DeleteVectorCopyTest : public TserverFixture {
   void SetUp() override {
     options_.storage.min_tier_bytes = 1;
     // Below this level, no checkpoint records the vectors.
-    heartbeat_response_.set_feature_level(kRelease05FeatureLevel);
+    heartbeat_response_.set_feature_level(kRelease06FeatureLevel);
     StartCluster();
     for (const int64_t step : {1, 16}) {
       std::string rows;

@@ -17,7 +17,7 @@ constexpr TabletId kRightId{11};
 class SplitTest : public TserverFixture {
  protected:
   void SetUp() override {
-    heartbeat_response_.set_feature_level(kRelease05FeatureLevel);
+    heartbeat_response_.set_feature_level(kRelease06FeatureLevel);
     StartCluster();
     for (const int first_id : {0, 1}) {
       CheckpointAllReplicas();
