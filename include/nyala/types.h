@@ -174,7 +174,7 @@ struct WriteResult {
   std::shared_ptr<client::WriteOperation> operation;  // The identity of a kUnknown write.
   // For kUnknown: a retry may still find the outcome. If false, it stays unknown for good.
   bool can_retry = false;
-  // The sorted indexes of the rows that the version column has ignored, from feature level 4.
+  // The sorted indexes of the rows that the version column has ignored, from feature level 5.
   std::vector<size_t> ignored_rows;
 };
 
@@ -220,7 +220,7 @@ struct ScanOptions {
   // column, `_is_deleted`. The other value columns of a deleted row are null. Such a scan has no
   // filter, order or query.
   std::optional<Timestamp> change_start_timestamp;
-  // For promotions, from feature level 4: that scan returns instead the state of each such key at
+  // For promotions, from feature level 5: that scan returns instead the state of each such key at
   // `change_start_timestamp`. A key that had no row is deleted.
   bool returns_start_states = false;
   // Lets that scan leave out the ranges that were dropped in its interval, instead of failing.

@@ -42,7 +42,7 @@ struct RequestHeader {
   // With kToRelay, from a caller with the role kNode. If empty, the relay looks up `server_id`.
   std::string_view target_address;
   // From a caller with at least the role kAdmin. Unless empty, the request has only the privileges
-  // of this user. From feature level 4.
+  // of this user. From feature level 5.
   std::string_view user_name;
 };
 

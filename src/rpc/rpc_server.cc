@@ -440,7 +440,7 @@ void FrameRpcServer::RecordRefusal(const ServerCall& call, proto::Method method,
       GetMethodName(method), status);
 }
 
-// A server of release 0.4.0 cannot decode a user name, and the first grant needs feature level 4.
+// A server of release 0.5.0 cannot decode a user name, and the first grant needs feature level 5.
 absl::Status FrameRpcServer::AdmitUser(const RequestHeader& header) const {
   const AccessPolicy* policy = authorizer_ != nullptr ? authorizer_->FindPolicy() : nullptr;
   if (policy != nullptr && (policy->version() != 0 || !ShouldRelay(header))) return {};

@@ -101,7 +101,7 @@ class TabletCall : public std::enable_shared_from_this<TabletCall<Response>> {
   }
 
  private:
-  // Release 0.4.0 would retry an unknown code until its timeout.
+  // Release 0.5.0 would retry an unknown code until its timeout.
   static void ReplaceSplitError(Result& result) {
     if (result.error().code() != proto::TabletError::TABLET_SPLIT) return;
     *result.mutable_error() = MakeTabletError(

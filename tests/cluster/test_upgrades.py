@@ -19,7 +19,7 @@ from support.load import TIMEOUT, Load, wait_until, wait_until_healthy
 from support.pages import read_metrics, wait_for_verdict
 from support.tables import SIMPLE_SCHEMA
 
-LATEST_LEVEL = 4
+LATEST_LEVEL = 5
 
 
 def test_upgrade_rollback_and_finalization_under_load(start_cluster, run_nyala, monkeypatch):
@@ -52,11 +52,11 @@ def test_upgrade_rollback_and_finalization_under_load(start_cluster, run_nyala, 
         with claims.writer() as writer:
             refused = writer.upsert([{"id": 1, "name": "refused"}], expected={"name": None})
             writer.upsert([{"id": 2}])
-            assert "need feature level 4" in str(refused.exception())
+            assert "need feature level 5" in str(refused.exception())
         assert claims.get({"id": 1}) is None
-        with cluster.connect() as new_client, pytest.raises(nyala.Error, match="feature level 4"):
+        with cluster.connect() as new_client, pytest.raises(nyala.Error, match="feature level 5"):
             new_client.create_table("groups", SIMPLE_SCHEMA, ["id"], atomic_key_columns=["id"])
-        with pytest.raises(nyala.Error, match="feature level 4"):
+        with pytest.raises(nyala.Error, match="feature level 5"):
             StandbyAdmin(cluster.masters).set_read_only("claims", True)
 
     with Load(client) as load:
@@ -119,7 +119,7 @@ def test_finalization_asks_each_server_and_waits_for_its_disk(start_cluster, mon
         process.spawn(new_server, cluster.masters)
         wait_until_healthy(client)
     wait_for_verdict(cluster, "warning", "unfinished_upgrade")
-    with pytest.raises(nyala.InvalidArgument, match="change stream needs feature level 4"):
+    with pytest.raises(nyala.InvalidArgument, match="change stream needs feature level 5"):
         list(client.open_table("rows").stream_changes())
 
     # The masters' last heartbeat from this server still names the new release.

@@ -23,7 +23,7 @@ BOUND_NAMES = ("key_start", "key_end")
 def split_tablet(client: Client, name: str, key_texts: list[str], as_json: bool) -> None:
     """Split a tablet at the given primary key, or at its atomic key columns.
 
-    Clients of release 0.4.0 and earlier can no longer use the table.
+    Clients of release 0.5.0 and earlier can no longer use the table.
     """
     table = client.open_table(name)
     table.split_tablet(arguments.parse_assignments(key_texts, table.schema))

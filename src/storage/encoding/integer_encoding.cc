@@ -18,7 +18,7 @@ using Integers = std::span<const int64_t>;
 constexpr size_t kMinNestingLength = 8;
 // Shorter sequences gain too little from the encodings beyond EncodingSet::kBasic.
 constexpr size_t kMinSampledLength = 32;
-// Decoders below feature level 4 accept two nested delta or run-length encodings.
+// Decoders below feature level 5 accept two nested delta or run-length encodings.
 constexpr int kMaxTransformCount = 2;
 // Narrower values gain too little from a dictionary to pay for the attempt.
 constexpr size_t kMinDictionaryBits = 16;

@@ -99,7 +99,7 @@ class ChangeCall : public TabletCall<proto::ReadChangesResponse> {
     // A forced recovery leaves no mark below this level.
     if (context_.host->GetFeatureLevel() < kRelease06FeatureLevel) {
       return MakeTabletError(proto::TabletError::INVALID_REQUEST,
-                             "a change stream needs feature level 4; finalize the upgrade");
+                             "a change stream needs feature level 5; finalize the upgrade");
     }
     if (!schema_) {
       table_id_ = tablet.table().table_id();

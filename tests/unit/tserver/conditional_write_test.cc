@@ -56,8 +56,8 @@ TEST_F(ConditionalWriteTest, WaitsForTheFeatureLevel) {
   std::string condition;
   const std::vector<Cell> cells = {{}, {}, Cell::FromBytes("none")};
   ASSERT_TRUE(schema::AppendCondition(*schema_, cells, condition).ok());
-  ExpectRefusal(EncodeConditionalDelete(condition), TabletError::OVERLOADED, "feature level 4");
-  ExpectRefusal(EncodeGroup(EncodeRow(Operation::kDelete, 1)), TabletError::OVERLOADED, "level 4");
+  ExpectRefusal(EncodeConditionalDelete(condition), TabletError::OVERLOADED, "feature level 5");
+  ExpectRefusal(EncodeGroup(EncodeRow(Operation::kDelete, 1)), TabletError::OVERLOADED, "level 5");
 
   heartbeat_response_.set_feature_level(kRelease06FeatureLevel);
   world_.RunFor(2s);
