@@ -91,8 +91,9 @@ absl::StatusOr<std::optional<Region>> ReadRegion(FileScanner& scanner, const Sur
   if (file.end_position != 0 && position >= file.end_position) return std::nullopt;
   NYALA_ASSIGN_OR_RETURN(std::string_view bytes, scanner.ReadRange(position, kBatchHeaderBytes));
   uint64_t size = 0;
-  if (const auto header = DecodeBatchHeader(bytes, file.identity.salt, position)) {
-    if (header->payload_bytes == BatchHeader::kSyncMarker) return std::nullopt;
+  const auto header = DecodeBatchHeader(bytes, file.identity.salt, position);
+  const bool is_marker = header && header->payload_bytes == BatchHeader::kSyncMarker;
+  if (header && !is_marker) {
     size = kBatchHeaderBytes + header->payload_bytes;
     NYALA_ASSIGN_OR_RETURN(bytes, scanner.ReadRange(position, size));
     if (IsPayloadValid(*header, bytes.substr(kBatchHeaderBytes))) {
@@ -100,6 +101,8 @@ absl::StatusOr<std::optional<Region>> ReadRegion(FileScanner& scanner, const Sur
     }
   }
   NYALA_ASSIGN_OR_RETURN(const auto next, scanner.FindHeader(position + 1, file.identity.salt));
+  // A marker that a later header follows is stale: the device has lost the write that replaced it.
+  if (is_marker && !next) return std::nullopt;
   const uint64_t end_position = next ? next->position : file.end_position;
   if (end_position != 0) size = end_position - position;
   NYALA_ASSIGN_OR_RETURN(bytes, scanner.ReadRange(position, size));
@@ -284,7 +287,9 @@ class LogSalvager {
     const auto header = DecodeBatchHeader(bytes, file.identity.salt, position);
     const bool has_marker = header && header->payload_bytes == BatchHeader::kSyncMarker;
     result_.is_end_unreadable = !has_marker && scanner.HasUnreadableBlock(position, UINT64_MAX);
-    result_.unreadable_block_count += scanner.CountUnreadableBlocks();
+    // A read error that has passed since the survey may have given `file` an earlier salt.
+    result_.unreadable_block_count +=
+        std::max<size_t>(scanner.CountUnreadableBlocks(), file.is_start_unreadable ? 1 : 0);
     NYALA_ASSIGN_OR_RETURN(result_.annotation,
                            ReadAnnotation(scanner, file.identity.salt, position));
     return absl::OkStatus();

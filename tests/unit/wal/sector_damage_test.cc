@@ -124,6 +124,46 @@ TEST(WalSectorDamageTest, RecycledFileWithAnUnreadableHeaderIsNotTakenForTheEnd)
   EXPECT_TRUE(result->is_end_unreadable);
 }
 
+TEST(WalSectorDamageTest, HeaderThatIsUnreadableOnlyInTheSurveyIsCounted) {
+  CheckedLog checked(1, 64 * kKiB);
+  ASSERT_EQ(checked.Open(), absl::OkStatus());
+  AppendBatches(checked, 40, 300);
+  checked.Crash(CrashKind::kKill);
+  checked.node().Start();
+  // The survey reads every file before the salvage reads the first one again.
+  bool is_survey_running = true;
+  checked.node().disk().SetReadFault([&, first_path = checked.ListFiles().front()](
+                                         const std::string& path, uint64_t offset, uint64_t) {
+    is_survey_running &= path == first_path;
+    return is_survey_running && offset == 0;
+  });
+  const auto result = SalvageLog(checked.node().runtime().file_system, "/data/wal",
+                                 [](RecordLocation, std::string_view) { return absl::OkStatus(); });
+  EXPECT_EQ(result.value().unreadable_block_count, 1);
+}
+
+// The device has lost the write of a batch, so the previous marker is in its position.
+TEST(WalSectorDamageTest, StaleSyncMarkerHidesNoLaterBatch) {
+  CheckedLog checked(1, 1 * kMiB);
+  ASSERT_EQ(checked.Open(), absl::OkStatus());
+  AppendBatches(checked, 3, 300);
+  const std::string path = checked.ListFiles().front();
+  const LogOffset position = checked.confirmed_offset();
+  const std::string stale_block =
+      checked.node().disk().SaveImage().files.at(path).substr(position, kDeviceBlockBytes);
+  AppendBatches(checked, 5, 300);
+  checked.Crash(CrashKind::kKill);
+  DiskImage image = checked.node().disk().SaveImage();
+  image.files.at(path).replace(position, kDeviceBlockBytes, stale_block);
+  checked.node().disk().RestoreImage(image);
+  checked.node().Start();
+
+  const auto result = SalvageLog(checked.node().runtime().file_system, "/data/wal",
+                                 [](RecordLocation, std::string_view) { return absl::OkStatus(); });
+  EXPECT_EQ(result.value().end_offset, checked.confirmed_offset());
+  EXPECT_EQ(OpenWithRepair(checked), absl::OkStatus());
+}
+
 TEST(WalSectorDamageTest, UnreadableBlockDoesNotHideTheOtherRecordsOfItsFolio) {
   CheckedLog checked(1, 1 * kMiB);
   ASSERT_EQ(checked.Open(), absl::OkStatus());
