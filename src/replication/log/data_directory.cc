@@ -8,6 +8,7 @@
 #include "replication/log/log_rebuild.h"
 #include "replication/proto_conversion.h"
 #include "wal/damaged_log.h"
+#include "wal/log_format.h"
 
 namespace nyala::replication {
 namespace {
@@ -37,9 +38,14 @@ absl::StatusOr<DataDirectory> ReadDataDirectory(const HostEnvironment& environme
     NYALA_ASSIGN_OR_RETURN(const auto files, file_system.ListDirectory(directory + "/extents"));
     if (!files.empty()) return absl::DataLossError(directory + " has extent files, but no log");
   }
-  if (!server.damaged_replicas.empty()) {
+  if (!server.identity || !server.damaged_replicas.empty()) {
     NYALA_ASSIGN_OR_RETURN(const auto damaged_log_paths, ListDamagedLogs(file_system, directory));
     data.has_damaged_log = !damaged_log_paths.empty();
+  }
+  // The first record of a new server has its identity.
+  const bool has_records = data.log->file_log().GetSyncedOffset() != wal::kFirstLogOffset;
+  if (!server.identity && (has_records || data.has_damaged_log)) {
+    return absl::DataLossError(log_directory + " has lost the record with the server's identity");
   }
   for (const auto& [tablet_id, replica] : data.replay.replicas()) {
     for (const proto::Checkpoint::Extent& extent : replica.checkpoint->extents()) {

@@ -40,25 +40,37 @@ proto::HostRecord MakeBootRecord(SalvagedLog& salvaged, BootId boot_id) {
   return record;
 }
 
+// Also removes the damaged replicas, which the boot record repeats.
+std::string RemoveIdentity(const std::string& server_record) {
+  proto::HostRecord message;
+  NYALA_CHECK(message.ParseFromString(server_record.substr(sizeof(RecordType))));
+  message.clear_identity();
+  message.clear_damaged_replicas();
+  return EncodeRecordType(RecordType::kServer) + message.SerializeAsString();
+}
+
+// No witness knows a position in the new log, so none could expose the loss of its end. Therefore
+// only its last record has the identity, and no release starts from a log without one.
 absl::Status WriteLog(const HostEnvironment& environment, const std::string& directory,
                       SalvagedLog& salvaged) {
   const Runtime runtime = environment.space->GetRuntime(space::WriteClass::kData);
   NYALA_RETURN_IF_ERROR(runtime.file_system.CreateDirectories(directory));
   wal::LogBuilder builder(runtime, {directory, environment.options.log_file_bytes},
                           salvaged.files.end_offset);
-  salvaged.server_records.push_back(
+  const std::string boot_record =
       EncodeRecordType(RecordType::kServer) +
-      MakeBootRecord(salvaged, runtime.random.GenerateId<BootId>()).SerializeAsString());
+      MakeBootRecord(salvaged, runtime.random.GenerateId<BootId>()).SerializeAsString();
   for (const std::string& record : salvaged.server_records) {
-    NYALA_RETURN_IF_ERROR(builder.AppendRecord({record}));
+    NYALA_RETURN_IF_ERROR(builder.AppendRecord({RemoveIdentity(record)}));
   }
   for (auto& [tablet_id, replica] : salvaged.replay.replicas()) {
     NYALA_RETURN_IF_ERROR(WriteReplica(builder, tablet_id, replica));
   }
+  NYALA_RETURN_IF_ERROR(builder.AppendRecord({boot_record}));
   NYALA_RETURN_IF_ERROR(builder.SyncRecords());
-  // Recovery discards a damaged last batch as a torn write, and no other server knows a position in
-  // this log that would expose that. So the last batch has only an empty record, in its own file.
-  NYALA_RETURN_IF_ERROR(builder.AppendRecord({EncodeRecordType(RecordType::kServer)}));
+  // Recovery discards a damaged last batch as a torn write, without a repair. So the last batch is
+  // a redundant one, in its own file.
+  NYALA_RETURN_IF_ERROR(builder.AppendRecord({boot_record}));
   return builder.SyncRecords();
 }
 
@@ -158,6 +170,11 @@ absl::StatusOr<RestorationResult> RestoreLostRecords(const HostEnvironment& envi
     environment.runtime.metrics.CountEvent("log_restorations_total");
     environment.runtime.logger.LogWarning(
         "Restored records of %d replicas from log blocks that are readable again", restored_count);
+  } else {
+    environment.runtime.logger.LogError(
+        "Cannot restore records of %d replicas from the damaged logs in %s, since the disk has no "
+        "space for a second log. Free space, and restart the server",
+        restored_count, state_directory);
   }
   return result;
 }

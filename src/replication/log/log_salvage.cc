@@ -115,19 +115,25 @@ class GapTolerantReplay {
         {}, EncodeRecordType(RecordType::kServer) + tail->MakeServerRecord().SerializeAsString());
   }
 
-  void DiscardCheckpointsBeforeLastGap(const CheckpointPredicate& should_discard) {
+  // See SalvageReplicas().
+  void CheckExtents(const CheckpointPredicate& has_missing_extent, bool has_unreadable_block) {
     for (auto& [tablet_id, replica] : replicas_) {
       if (replica.checkpoint && replica.checkpoint_location.offset < contiguous_offset_ &&
-          should_discard(*replica.checkpoint)) {
-        replica.checkpoint.reset();
+          has_missing_extent(*replica.checkpoint)) {
+        unverified_ids_.insert(tablet_id);
+        if (has_unreadable_block) replica.checkpoint.reset();
       }
     }
   }
 
+  bool has_identity() const { return server_.identity.has_value(); }
+
   SalvagedLog Finish(const wal::SalvageResult& files) && {
     for (auto& [tablet_id, state] : voting_states_) {
       const RecoveredReplica& replica = replicas_[tablet_id];
-      if (IsUsable(replica) && !unverified_ids_.contains(tablet_id)) continue;
+      // A rewritten entry verifies its replica, although a gap may hold later entries.
+      const bool lacks_known_entry = has_gap_ && replica.FindLastEntryId() < GetLastEntryId(state);
+      if (IsUsable(replica) && !unverified_ids_.contains(tablet_id) && !lacks_known_entry) continue;
       state.set_tablet_id(tablet_id.value());
       state.set_term(replica.hard_state.term.value());
       proto::VotingState& damaged = server_.damaged_replicas[tablet_id];
@@ -201,7 +207,9 @@ class GapTolerantReplay {
 
   // Returns false if the entry may not continue its replica's log.
   bool AttachEntry(const EntryRecord& entry) {
-    ExtendLog(voting_states_[entry.tablet_id], {entry.term.value(), entry.index});
+    proto::VotingState& state = voting_states_[entry.tablet_id];
+    const bool may_be_rewrite = EntryId{entry.term.value(), entry.index} < GetLastEntryId(state);
+    ExtendLog(state, {entry.term.value(), entry.index});
     server_.clock = std::max(server_.clock, entry.timestamp);
     if (!unverified_ids_.contains(entry.tablet_id)) return true;
     const RecoveredReplica& replica = replicas_[entry.tablet_id];
@@ -211,8 +219,12 @@ class GapTolerantReplay {
         (replica.IsComplete() && entry.index == replica.GetCommitIndex() + 1 &&
          !replica.ContainsEntry({entry.term.value(), entry.index})) ||
         HasPredecessorOfNoOp(replica, entry);
-    if (is_attached) MarkVerified(entry.tablet_id);
-    return is_attached;
+    if (!is_attached) return false;
+    // A crash may end a rewrite before it reaches the entries in the pool.
+    auto pool = pools_.extract(entry.tablet_id);
+    MarkVerified(entry.tablet_id);
+    if (may_be_rewrite) pools_.insert(std::move(pool));
+    return true;
   }
 
   // The record directly follows its entry, and so names the end of the log.
@@ -345,9 +357,9 @@ absl::StatusOr<SalvagedLog> SalvageReplicas(FileSystem& file_system,
                                          {.includes_torn_batch = mode == SalvageMode::kAllEntries,
                                           .on_gap = [&] { replay.AddGap(); }}));
   NYALA_RETURN_IF_ERROR(replay.AddTailSummary(files));
-  if (has_missing_extent && files.unreadable_block_count > 0) {
-    replay.DiscardCheckpointsBeforeLastGap(has_missing_extent);
-  }
+  // A rebuilt or retained log has its identity in its last record.
+  if (!replay.has_identity()) replay.AddGap();
+  if (has_missing_extent) replay.CheckExtents(has_missing_extent, files.unreadable_block_count > 0);
   return std::move(replay).Finish(files);
 }
 

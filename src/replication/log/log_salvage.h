@@ -33,8 +33,9 @@ struct SalvagedLog {
 
 using CheckpointPredicate = std::function<bool(const proto::Checkpoint&)>;
 
-// If a block is unreadable, a checkpoint before a gap counts as lost if `has_missing_extent` holds:
-// the block may have a later one, which has released that extent. Blocks.
+// If `has_missing_extent` holds for a checkpoint before a gap, the gap may have a later one, which
+// has released that extent. The replica then counts as damaged, and while a block is unreadable its
+// checkpoint counts as lost. Blocks.
 absl::StatusOr<SalvagedLog> SalvageReplicas(
     FileSystem& file_system, const std::string& log_directory, SalvageMode mode,
     const CheckpointPredicate& has_missing_extent = nullptr);

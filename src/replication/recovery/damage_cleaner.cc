@@ -19,18 +19,18 @@ DamageCleaner::DamageCleaner(ReplicaSet& replicas, storage::ExtentStore& extent_
 
 void DamageCleaner::Start() {
   if (std::exchange(is_started_, true)) return;
-  if (unreadable_block_count_ > 0) {
-    retained_files_ = extent_store_.RetainExistingFiles();
-    ScheduleReadRetry();
-  }
+  if (has_damaged_log_) retained_files_ = extent_store_.RetainExistingFiles();
+  if (unreadable_block_count_ > 0) ScheduleReadRetry();
   unreferenced_files_ = extent_store_.FinishRecovery();
   CheckReplicas();
 }
 
 bool DamageCleaner::HasRecovered(TabletId tablet_id, LogIndex added_index) const {
-  const HostedReplica* replica = replicas_.FindReplica(tablet_id);
-  return replica == nullptr ? replicas_.IsDeleted(tablet_id, added_index)
-                            : !replica->group().HasLostEntries() && !replica->is_corrupt();
+  HostedReplica* replica = replicas_.FindReplica(tablet_id);
+  if (replica == nullptr) return replicas_.IsDeleted(tablet_id, added_index);
+  // A replica that a forced recovery is importing has no record in the log yet.
+  const bool has_stored_checkpoint = replica->recovery().start_offset != 0;
+  return has_stored_checkpoint && !replica->group().HasLostEntries() && !replica->is_corrupt();
 }
 
 void DamageCleaner::CheckReplicas() {

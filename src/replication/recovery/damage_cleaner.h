@@ -42,7 +42,7 @@ class DamageCleaner {
   Timer timer_;
   Timer retry_timer_;
   Duration retry_delay_ = 4s;
-  // A checkpoint in an unreadable block may name any of them.
+  // A lost checkpoint may name any of them, since tablets share files.
   std::shared_ptr<void> retained_files_;
   std::shared_ptr<void> unreferenced_files_;  // Null once their removal has begun.
   bool is_started_ = false;

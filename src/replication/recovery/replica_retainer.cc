@@ -86,13 +86,20 @@ absl::Status CreateDirectoryAtomically(
 
 absl::Status WriteLog(FileSystem& file_system, uint64_t seed, const std::string& directory,
                       const proto::HostRecord& server_record, RecoveredReplica& replica) {
+  // As in a rebuilt log, only the last record has the identity, so a salvage detects a lost end.
+  proto::HostRecord first_record = server_record;
+  first_record.clear_identity();
+  proto::HostRecord last_record;
+  *last_record.mutable_identity() = server_record.identity();
   NYALA_RETURN_IF_ERROR(file_system.CreateDirectories(directory));
   WorkerRandom random(seed);
   wal::LogBuilder builder(file_system, random, {.directory = directory, .max_prewrite_bytes = 0},
                           wal::kFirstLogOffset);
   NYALA_RETURN_IF_ERROR(builder.AppendRecord(
-      {EncodeRecordType(RecordType::kServer), server_record.SerializeAsString()}));
+      {EncodeRecordType(RecordType::kServer), first_record.SerializeAsString()}));
   NYALA_RETURN_IF_ERROR(WriteReplica(builder, TabletId(replica.checkpoint->tablet_id()), replica));
+  NYALA_RETURN_IF_ERROR(builder.AppendRecord(
+      {EncodeRecordType(RecordType::kServer), last_record.SerializeAsString()}));
   return builder.SyncRecords();
 }
 

@@ -21,7 +21,7 @@ constexpr size_t kCommandBytes = 16 * kKiB;  // More than parity restores.
 // Server 1 is the one that is damaged.
 class LogRebuildTest : public testing::Test {
  protected:
-  LogRebuildTest() {
+  explicit LogRebuildTest(HostOptions options = {}) : cluster_(5, std::move(options)) {
     cluster_.CreateTablets(2);
     for (size_t server = 0; server < 3; ++server) {
       for (const size_t witness : {3, 4}) {
@@ -63,7 +63,7 @@ class LogRebuildTest : public testing::Test {
     return command;
   }
 
-  ListCluster cluster_{5};
+  ListCluster cluster_;
   simulation::SimulatedNode& node_ = cluster_.GetNode(1);
   const std::string command_ = GenerateCommand();
   ServerId server_id_;
@@ -145,6 +145,55 @@ TEST_F(LogRebuildTest, DestroyedEndOfAnUnusedRebuiltLogIsNoTornWrite) {
   };
   const wal::LogDirectory directory(disk, kLogDirectory);
   EXPECT_EQ(wal::ReplayLog(directory, ignore_record).status().code(), absl::StatusCode::kDataLoss);
+}
+
+class TruncatedRebuiltLogTest : public LogRebuildTest, public testing::WithParamInterface<size_t> {
+ protected:
+  static constexpr size_t kCommandCount = 80;  // They fill two files and a half.
+
+  TruncatedRebuiltLogTest() : LogRebuildTest({.log_file_bytes = 512 * kKiB}) {}
+
+  // Server 2 lacks the commands of kTablet, and no witness knows a boot of server 1 since the
+  // rebuild. Afterwards only server 0 is down.
+  void RestartWithTruncatedLog(size_t remaining_file_count) {
+    ASSERT_TRUE(cluster_.GetLeader(kOtherTablet).Propose(SharedBuffer(std::string(command_))).ok());
+    cluster_.world().RunFor(1s);
+    cluster_.GetNode(2).Crash(CrashKind::kKill);
+    for (size_t count = 0; count < kCommandCount; ++count) {
+      ASSERT_TRUE(cluster_.GetLeader(kTablet).Propose(SharedBuffer(GenerateCommand())).ok());
+      cluster_.world().RunFor(10ms);
+    }
+    cluster_.world().RunFor(2s);
+    for (const size_t server : {0, 3, 4}) cluster_.GetNode(server).Crash(CrashKind::kKill);
+    DestroyLargeCommand();
+    node_.Start();
+    cluster_.world().RunFor(2s);
+    ASSERT_EQ(cluster_.GetCounter("log_rebuilds_total"), 1);
+    const std::vector<std::string> names = node_.disk().ListDirectory(kLogDirectory).value();
+    for (size_t index = remaining_file_count; index < names.size(); ++index) {
+      ASSERT_TRUE(node_.disk().Remove(absl::StrCat(kLogDirectory, "/", names[index])).ok());
+    }
+    node_.Crash(CrashKind::kKill);
+    for (const size_t server : {1, 2, 3, 4}) cluster_.GetNode(server).Start();
+    cluster_.world().RunFor(10s);
+  }
+};
+
+TEST_P(TruncatedRebuiltLogTest, IsQuarantinedAndElectsNoLaggingReplica) {
+  ASSERT_NO_FATAL_FAILURE(RestartWithTruncatedLog(GetParam()));
+  EXPECT_TRUE(cluster_.GetHost(1).HasQuarantinedData());
+  ASSERT_FALSE(cluster_.FindLeader(kTablet));
+  cluster_.GetNode(0).Start();
+  cluster_.world().RunFor(10s);
+  EXPECT_EQ(cluster_.FindList(2, kTablet)->commands().size(), kCommandCount);
+}
+
+INSTANTIATE_TEST_SUITE_P(RemainingFileCounts, TruncatedRebuiltLogTest, testing::Values(0, 1, 2));
+
+TEST_F(TruncatedRebuiltLogTest, LossOfTheRedundantLastFileCostsNothing) {
+  ASSERT_NO_FATAL_FAILURE(RestartWithTruncatedLog(3));
+  EXPECT_EQ(cluster_.GetHost(1).GetServerId(), server_id_);
+  EXPECT_EQ(cluster_.FindList(2, kTablet)->commands().size(), kCommandCount);
 }
 
 TEST_F(LogRebuildTest, UnreadableBlockCostsNoReplica) {

@@ -43,6 +43,22 @@ std::string MakeSharedState() {
   return EncodeRecordType(RecordType::kServer) + record.SerializeAsString();
 }
 
+std::string MakeIdentity() {
+  proto::HostRecord record;
+  record.mutable_identity()->set_format_version(kFormatVersion);
+  return EncodeRecordType(RecordType::kServer) + record.SerializeAsString();
+}
+
+std::string MakeSummary(LogIndex last_index) {
+  proto::HostRecord record;
+  record.mutable_summary()->set_start_offset(UINT64_MAX);
+  proto::VotingState& state = *record.mutable_summary()->add_replicas();
+  state.set_tablet_id(kTabletId.value());
+  state.set_last_term(1);
+  state.set_last_index(last_index);
+  return EncodeRecordType(RecordType::kServer) + record.SerializeAsString();
+}
+
 SalvagedLog SalvageRecords(const std::vector<std::string>& records) {
   simulation::SimulatedWorld world(/*seed=*/1);
   simulation::SimulatedNode& node = world.AddNode("node");
@@ -52,7 +68,9 @@ SalvagedLog SalvageRecords(const std::vector<std::string>& records) {
   for (const std::string& record : records) EXPECT_TRUE(builder.AppendRecord({record}).ok());
   EXPECT_TRUE(builder.SyncRecords().ok());
   const auto [path, bytes] = *node.disk().SaveImage().files.begin();
-  for (const int bit : {0, 1}) node.disk().FlipBit(path, 8 * bytes.find(kLostRecord) + bit);
+  if (const size_t position = bytes.find(kLostRecord); position != std::string::npos) {
+    for (const int bit : {0, 1}) node.disk().FlipBit(path, 8 * position + bit);
+  }
   return SalvageAllLogs(node.disk(), "/").value();
 }
 
@@ -87,6 +105,25 @@ TEST(LogSalvageTest, CheckpointAfterAGapKeepsTheEntriesBeforeIt) {
   EXPECT_EQ(GetSalvagedLastIndex(records), 4);
   records.insert(records.begin(), MakeCheckpoint(1, 2));
   EXPECT_EQ(GetSalvagedLastIndex(records), 4);
+}
+
+// A crash has ended the rewrite of entries 2 and 3.
+TEST(LogSalvageTest, RewrittenEntryDoesNotHideALostLaterOne) {
+  SalvagedLog log = SalvageRecords(
+      {MakeIdentity(), MakeCheckpoint(1, 1), kLostRecord, MakeSummary(3), MakeEntry(2)});
+  ASSERT_TRUE(log.replay.server().damaged_replicas.contains(kTabletId));
+  EXPECT_EQ(log.replay.server().damaged_replicas.at(kTabletId).last_index(), 3);
+}
+
+TEST(LogSalvageTest, RewrittenEntryKeepsTheIntactLaterOnes) {
+  EXPECT_EQ(GetSalvagedLastIndex({MakeIdentity(), MakeCheckpoint(1, 1), kLostRecord, MakeEntry(3),
+                                  MakeSummary(3), MakeEntry(2)}),
+            3);
+}
+
+TEST(LogSalvageTest, LogWithoutAnIdentityHasLostItsEnd) {
+  EXPECT_FALSE(SalvageRecords({MakeCheckpoint(1, 1), MakeEntry(2)}).is_damage_known);
+  EXPECT_TRUE(SalvageRecords({MakeCheckpoint(1, 1), MakeEntry(2), MakeIdentity()}).is_damage_known);
 }
 
 TEST(LogSalvageTest, SharedStateIsOutdatedIfAGapSeparatesItFromALaterCheckpoint) {

@@ -3,6 +3,7 @@
 
 #include "base/coding.h"
 #include "proto/replication.pb.h"
+#include "replication/log/damaged_logs.h"
 #include "replication/log/log_record.h"
 #include "replication/log/log_salvage.h"
 #include "replication/proto_conversion.h"
@@ -232,6 +233,30 @@ TEST_F(SalvageRecoveryTest, UnreadableCheckpointIsNotReplacedByOneWithDeletedExt
   StoreCompactedCheckpoints();
   RestartWithUnreadableLastCheckpoints();
   CheckRecoveryAfterReadErrors(/*expects_corruption=*/false);
+}
+
+TEST_F(SalvageRecoveryTest, FilesOfADestroyedCheckpointStayUntilItsReplicaIsRestored) {
+  AppendCommands(1);
+  StoreCheckpoints();
+  StoreCompactedCheckpoints();
+  simulation::SimulatedNode& node = cluster_.GetNode(0);
+  const std::string extent_path = cluster_.GetHost(0).GetExtentStore().GetFilePath(
+      *cluster_.FindList(0, kTablet)->extents()[0]);
+  for (const size_t server : {1, 2}) FailReads(server, "/extents/");
+  DestroyRange(0, ReadFirstLog(0).rfind(commands_[0]), commands_[0].size());
+  for (int start_count = 1; start_count <= 2; ++start_count) {
+    node.Crash(CrashKind::kKill);
+    node.Start();
+    cluster_.world().RunFor(20s);
+    ASSERT_TRUE(cluster_.GetHost(0).IsActive());
+    ASSERT_TRUE(GetReplica(cluster_, 0).is_corrupt());
+    EXPECT_TRUE(node.disk().SaveImage().files.contains(extent_path)) << "start " << start_count;
+    EXPECT_EQ(ListDamagedLogs(node.disk(), "/data/current")->size(), 1) << "start " << start_count;
+  }
+
+  CheckRecoveryAfterReadErrors(/*expects_corruption=*/false);
+  EXPECT_FALSE(node.disk().SaveImage().files.contains(extent_path));
+  EXPECT_EQ(ListDamagedLogs(node.disk(), "/data/current")->size(), 0);
 }
 
 TEST_F(SalvageRecoveryTest, RecoveryWaitsForAnAbsentReplicaWhoseLogIsReadableAgain) {
