@@ -57,6 +57,8 @@ ENDLESS_QUERY = "SELECT * FROM range(1000000000000000)"
         f"FROM range(len(system.main.json_serialize_plan({EXPORT})))",
         f'PIVOT (SELECT "json_serialize_plan"({EXPORT}) AS plan) ON plan',
         """PIVOT (FROM "GLOB" /**/ (current_setting('temp_directory') || '/*')) ON file""",
+        """PIVOT (FROM `glob`(current_setting('temp_directory') || '/*')) ON file""",
+        f"PIVOT (SELECT main.`json_serialize_plan` /**/ ({EXPORT}) AS plan) ON plan",
     ],
 )
 def test_statement_with_effects_is_refused(client, prefix, statement):
@@ -70,6 +72,7 @@ def test_statement_with_effects_is_refused(client, prefix, statement):
     [
         "(SELECT 1 AS copy) UNION (SELECT 2);",
         f"{PIVOT}; -- comment",
+        "PIVOT (SELECT -(1) * (2) AS `a b`, [(1)] || ([2]) AS list, 1 <= (2) AS flag) ON flag",
         'PIVOT (SELECT \'é (copy\' AS "update") ON "update"',
         "WITH RECURSIVE t AS (SELECT 1 AS n UNION SELECT n + 1 FROM t WHERE n < 3) FROM t",
         "FROM query('SELECT 1'), range(2), unnest([1])",

@@ -34,6 +34,10 @@ READING_TABLE_FUNCTIONS = frozenset(
 BINDING_FUNCTIONS = frozenset(["json_serialize_plan"])
 # DuckDB's parser takes these for spaces, and its tokenizer for letters.
 UNICODE_SPACES = re.compile("[\u00a0\u2000-\u200f\u202f\u205f\u2060\u3000\ufeff]")
+# The tokens that are known to be either no name, or the name that their text shows.
+CHECKABLE_TOKEN = re.compile(
+    r'(?s)"(?:[^"]|"")*"|[\w\x80-\U0010ffff]+|[-+*/%^<>=!~&|@#?:,.()[\]{}]'
+)
 
 
 class ReadOnlyStatement(NamedTuple):
@@ -80,10 +84,10 @@ def _is_parsable(session: Session, statement: str) -> bool:
 
 
 def _list_tokens(text: str) -> list[Token]:
-    """Omits comments. The text of an operator or a string literal is only its first character."""
+    """Omits comments. The text of an operator or a string literal ends after one symbol."""
     text = UNICODE_SPACES.sub(lambda match: " " * len(match[0].encode()), text)
     data = text.encode()
-    pattern = re.compile(rb'(?i)u&|"(?:[^"]|"")*"|[\w\x80-\xff]+|(?s:.)')
+    pattern = re.compile(rb'(?i)u&|"(?:[^"]|"")*"|[bnex]\'|[\w\x80-\xff]+|(?s:.)')
     return [
         Token(offset, match[0].lower().decode(errors="replace"))
         for offset, kind in duckdb.tokenize(text)
@@ -158,7 +162,14 @@ def _check_tokens(session: Session, query: str) -> None:
             )
         if text == "u&":
             raise InvalidArgument("a statement with PIVOT cannot have a Unicode escape (U&)")
-        if next_text == "(" and (name := text.strip('"')) in other_functions:
+        if next_text != "(":
+            continue
+        if not CHECKABLE_TOKEN.fullmatch(text):
+            raise InvalidArgument(
+                "nyala sql is read-only, so a statement with PIVOT must write the name of a "
+                f"function without quotes or in double quotes, but it has {text} before '('"
+            )
+        if (name := text.strip('"')) in other_functions:
             raise _create_function_error(name)
 
 
