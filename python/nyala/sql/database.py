@@ -1,5 +1,7 @@
 """The DuckDB databases that the statements of one client share, since opening one takes 70 ms."""
 
+import ctypes
+import os
 import shutil
 import tempfile
 import threading
@@ -25,11 +27,17 @@ class Database:
 
     def __init__(self, is_serial: bool = False) -> None:
         spill_directory = tempfile.mkdtemp(prefix="nyala-sql-")
-        weakref.finalize(self, shutil.rmtree, spill_directory, ignore_errors=True)
+        self._finalizer = weakref.finalize(self, shutil.rmtree, spill_directory, ignore_errors=True)
         self._lock = threading.Lock()
         thread_settings = {"threads": "1"} if is_serial else {}
         self._settings = {"temp_directory": spill_directory, **thread_settings}
         self._connection = self._open_database()
+        _open_databases.add(self)
+
+    def abandon_after_fork(self) -> None:
+        """The spill directory is the parent's, and DuckDB's destructor would join its threads."""
+        self._finalizer.detach()
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object(self._connection))
 
     def _open_database(self) -> duckdb.DuckDBPyConnection:
         connection = duckdb.connect(config={**self._settings})
@@ -49,6 +57,17 @@ class Database:
             except duckdb.Error:  # An internal error invalidates the whole database.
                 self._connection = self._open_database()
             return self._connection.cursor()
+
+
+_open_databases: weakref.WeakSet[Database] = weakref.WeakSet()
+
+
+def _abandon_inherited_databases() -> None:
+    for database in _open_databases:
+        database.abandon_after_fork()
+
+
+os.register_at_fork(after_in_child=_abandon_inherited_databases)
 
 
 class Databases:

@@ -9,6 +9,7 @@
 #include <span>
 
 #include "base/check.h"
+#include "runtime/posix/private_sockets.h"
 
 namespace nyala::posix {
 namespace {
@@ -20,7 +21,7 @@ constexpr uint64_t kInternalIdCount = 2;
 }  // namespace
 
 Descriptor::~Descriptor() {
-  if (is_valid()) close(number_);
+  if (is_valid()) CloseDescriptor(number_);
 }
 
 // The internal descriptors are edge-triggered, so they need no read.

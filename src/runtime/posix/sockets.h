@@ -10,6 +10,7 @@
 #include <boost/asio/ip/tcp.hpp>
 
 #include "runtime/posix/poller.h"
+#include "runtime/posix/private_sockets.h"
 
 namespace nyala::posix {
 
@@ -21,7 +22,7 @@ inline std::string DescribeError(int error_number) {
 
 inline Descriptor OpenSocket(const Endpoint& endpoint) {
   return Descriptor(
-      socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+      OpenPrivateSocket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC));
 }
 
 template <typename Value>
