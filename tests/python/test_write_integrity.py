@@ -183,6 +183,7 @@ def test_write_that_awaits_a_newer_schema_has_copied_the_buffers(start_cluster):
         (pa.timestamp("us"), pa.timestamp("us", "Europe/Berlin"), NOON),
         (pa.timestamp("us", "Europe/Berlin"), pa.timestamp("us"), NOON.replace(tzinfo=BERLIN)),
         (pa.date32(), pa.timestamp("us", "UTC"), datetime(2027, 1, 1, tzinfo=BERLIN)),
+        (pa.binary(), pa.string(), uuid.UUID(int=1)),
     ],
 )
 def test_stale_client_does_not_convert_a_value_twice(

@@ -16,7 +16,9 @@ absl::Status CheckReplacedColumn(const Column& former, const Column& column,
   const bool is_time = kind == TypeKind::kDate || kind == TypeKind::kTimestamp;
   const bool may_be_rounded = kind == TypeKind::kFloat32 || kind == TypeKind::kFloat64 ||
                               (kind == TypeKind::kDecimal128 && column.type.kind != kind);
-  if (!is_time && (has_exact_values || !may_be_rounded)) return absl::OkStatus();
+  // The bytes may be those of a UUID, which a string column rejects.
+  const bool may_be_uuid = kind == TypeKind::kBinary && column.type.kind == TypeKind::kString;
+  if (!is_time && !may_be_uuid && (has_exact_values || !may_be_rounded)) return absl::OkStatus();
   return schema::MakeColumnError(
       column, absl::StrCat("its type is now ", schema::FormatType(column.type),
                            ", but the rows were converted to its former type ",
