@@ -87,13 +87,14 @@ void DeriveLayout(CompiledQuery& query) {
       is_filter_input.rend() - std::find(is_filter_input.rbegin(), is_filter_input.rend(), true);
 }
 
-std::unique_ptr<const CompiledQuery> CreateMergeQuery(const CompiledQuery& query) {
+std::unique_ptr<const CompiledQuery> CreateMergeQuery(const CompiledQuery& query, bool is_final) {
   auto merge = std::make_unique<CompiledQuery>(
       CompiledQuery{.input_kinds = query.partial_kinds,
                     .group_column_indexes = query.group_column_indexes,
                     .sort_keys = query.sort_keys,
                     .rows_per_group = query.rows_per_group,
-                    .is_aggregation = query.is_aggregation});
+                    .is_aggregation = query.is_aggregation,
+                    .merges_signed_zeros = is_final});
   size_t input_count = 0;
   const auto take_inputs = [&](size_t count) {
     std::vector<CompiledExpression> inputs;
@@ -164,7 +165,10 @@ absl::StatusOr<std::shared_ptr<const CompiledQuery>> CompiledQuery::Compile(
                            CompileAggregate(compiler, aggregate));
   }
   DeriveLayout(*result);
-  if (query.IsReduction()) result->merge_query = CreateMergeQuery(*result);
+  if (query.IsReduction()) {
+    result->merge_query = CreateMergeQuery(*result, /*is_final=*/false);
+    result->final_merge_query = CreateMergeQuery(*result, /*is_final=*/true);
+  }
   return result;
 }
 

@@ -43,6 +43,9 @@ struct CompiledQuery {
   std::vector<CompiledSortKey> sort_keys;
   uint64_t rows_per_group = 0;
   bool is_aggregation = false;
+  // A partial result keeps the groups of -0.0 and 0.0 apart, since its consumer may evaluate a
+  // function of the keys.
+  bool merges_signed_zeros = false;
 
   // The first inputs, which suffice to tell whether a row can affect the result.
   size_t filter_input_count = 0;
@@ -51,6 +54,8 @@ struct CompiledQuery {
   std::vector<schema::TypeKind> partial_kinds;
   // Turns partial results into one. Null unless the query is a reduction.
   std::unique_ptr<const CompiledQuery> merge_query;
+  // Likewise, with `merges_signed_zeros`.
+  std::unique_ptr<const CompiledQuery> final_merge_query;
 };
 
 }  // namespace nyala::query

@@ -76,7 +76,10 @@ int64_t GroupTable::StringIndex::InternString(std::string_view string) {
 }
 
 GroupTable::GroupTable(const CompiledQuery& query)
-    : keys_(query.group_column_indexes.size()), word_columns_(1), slots_(16) {
+    : merges_signed_zeros_(query.merges_signed_zeros),
+      keys_(query.group_column_indexes.size()),
+      word_columns_(1),
+      slots_(16) {
   for (size_t index = 0; index < keys_.size(); ++index) {
     const CompiledExpression& key = query.columns[query.group_column_indexes[index]];
     keys_[index].word_index = word_columns_.size();
@@ -148,7 +151,10 @@ void GroupTable::ConvertToWords(Key& key, const Vector& values) {
     target.words = words;
   };
   if (IsFloatingPoint(values.kind())) {
-    column.words = ConvertFloatsToOrdinals(values, column.buffer);
+    int64_t* ordinals = ConvertFloatsToOrdinals(values, column.buffer);
+    if (merges_signed_zeros_)
+      std::replace(ordinals, ordinals + values.size(), kNegativeZeroOrdinal, int64_t{0});
+    column.words = ordinals;
   } else if (values.kind() == TypeKind::kDecimal128) {
     fill(column, values.GetValues<Int128>(),
          [](Int128 value) { return static_cast<int64_t>(value); });

@@ -82,6 +82,7 @@ class GroupTable {
   };
   static constexpr uint32_t kNoGroup = ~uint32_t{0};
 
+  const bool merges_signed_zeros_;
   std::vector<Key> keys_;
   std::vector<WordColumn> word_columns_;  // The first has the null bits.
   std::vector<int64_t> group_words_;      // Group by group.

@@ -16,7 +16,7 @@ void CompactElements(T* elements, RowIndexes rows) {
 
 NYALA_VECTORIZED void WriteOrdinals(std::span<const double> numbers, int64_t* __restrict ordinals) {
   std::ranges::transform(numbers, ordinals,
-                         [](double number) { return ConvertFloatToOrdinal(number); });
+                         [](double number) { return ConvertFloatToSignedOrdinal(number); });
 }
 
 }  // namespace

@@ -28,11 +28,18 @@ decltype(auto) VisitElementType(TypeKind kind, Visitor&& visitor) {
   return visitor(int64_t{});
 }
 
-// Maps numbers to integers in the same order. Both zeros give 0, and every NaN gives the maximum.
-inline int64_t ConvertFloatToOrdinal(double number) {
+inline constexpr int64_t kNegativeZeroOrdinal = -1;
+
+// Maps numbers to integers in the same order, with -0.0 below 0.0. Every NaN gives the maximum.
+inline int64_t ConvertFloatToSignedOrdinal(double number) {
   constexpr int64_t kMaximum = std::numeric_limits<int64_t>::max();
-  const auto bits = std::bit_cast<int64_t>(number + 0.0);
+  const auto bits = std::bit_cast<int64_t>(number);
   return std::isnan(number) ? kMaximum : bits ^ (bits >> 63 & kMaximum);
+}
+
+// Likewise, but both zeros give 0.
+inline int64_t ConvertFloatToOrdinal(double number) {
+  return ConvertFloatToSignedOrdinal(number + 0.0);
 }
 
 inline double ConvertOrdinalToFloat(int64_t ordinal) {
@@ -138,7 +145,7 @@ struct Batch {
 // Returns the indexes of the bytes of `mask` that are 1, stored in `buffer`.
 RowIndexes ListMaskedRows(std::span<const uint8_t> mask, schema::ByteBuffer& buffer);
 
-// Returns ConvertFloatToOrdinal() of each element of `numbers`, stored in `buffer`.
+// Returns ConvertFloatToSignedOrdinal() of each element of `numbers`, stored in `buffer`.
 int64_t* ConvertFloatsToOrdinals(const Vector& numbers, schema::ByteBuffer& buffer);
 
 }  // namespace nyala::query

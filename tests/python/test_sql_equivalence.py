@@ -5,9 +5,11 @@ NYALA_SQL_SEEDS=N runs N seeds of random statements instead of one.
 
 import os
 from datetime import date
+from decimal import Decimal
 
 import duckdb
 import pyarrow as pa
+import pyarrow.compute as pc
 import pytest
 
 from nyala.local import LocalCluster, LocalClusterOptions
@@ -20,7 +22,24 @@ MEASUREMENTS = pa.table({"id": range(40), "weight": [each * 7.0 % 40 for each in
 DAYS = [date(2000, 1, day) for day in range(1, 9)]
 VISITS = pa.table({"id": range(8), "day": DAYS})
 LOGINS = pa.table({"login": range(4), "current_date": DAYS[::2], "current_user": list("abdc")})
-EXTRA_TABLES = {"measurements": MEASUREMENTS, "visits": VISITS, "logins": LOGINS}
+TEMPERATURES = pa.table(
+    {"id": range(40), "degrees": [-0.3, -0.1, 0.2, -0.0, 0.0, -0.4, 1.5, 0.4] * 5}
+)
+PAYMENTS = pa.table(
+    {
+        "id": range(3),
+        "amount": pa.array(map(Decimal, ["30", "30.004", "31"]), pa.decimal128(12, 4)),
+        "rate": pa.array(map(Decimal, ["1", f"1.{1:030}", "2"]), pa.decimal128(38, 30)),
+        "price": pa.array([Decimal(10)] * 3, pa.decimal128(10, 2)),
+    }
+)
+EXTRA_TABLES = {
+    "measurements": MEASUREMENTS,
+    "visits": VISITS,
+    "logins": LOGINS,
+    "temperatures": TEMPERATURES,
+    "payments": PAYMENTS,
+}
 
 
 @pytest.fixture(scope="module")
@@ -126,11 +145,39 @@ def test_random_nested_statements(engines, seed):
         "SELECT count(*) FROM measurements WHERE weight > 3::VARIANT",
         "SELECT count(*) FROM orders WHERE "
         + " AND ".join(f"id IN (FROM range({-each}, {100_000 - each}))" for each in range(11)),
+        "SELECT round(degrees) || ' C' AS label, count(*) FROM temperatures GROUP BY label",
+        "SELECT count(*) FROM temperatures WHERE signbit(round(degrees))",
+        "SELECT count(DISTINCT round(degrees)::VARCHAR) FROM temperatures",
+        "SELECT atan2(round(degrees), -1) AS angle, count(*) FROM temperatures GROUP BY angle",
+        "SELECT degrees::VARCHAR, count(*) FROM temperatures WHERE signbit(degrees) "
+        "GROUP BY degrees",
+        "SELECT count(*) FROM (SELECT round(degrees), count(*) FROM temperatures GROUP BY 1)",
+        "SELECT min(round(degrees))::VARCHAR, max(round(degrees))::VARCHAR FROM temperatures "
+        "WHERE degrees < 0",
+        "SELECT id FROM payments WHERE amount IN (SELECT sum(price) FROM payments)",
+        "SELECT id FROM payments WHERE amount NOT IN (SELECT sum(price) FROM payments)",
+        "SELECT id FROM payments WHERE rate IN (SELECT id FROM payments)",
+        "WITH visits AS (FROM main.visits WHERE id < 2) "
+        "SELECT count(*) FROM measurements JOIN query_table('visits') USING (id)",
+        "WITH visits AS (FROM main.visits WHERE id < 2) "
+        "SELECT count(*) FROM measurements WHERE id IN (FROM query('SELECT id FROM visits'))",
+        "WITH visits AS (FROM main.visits WHERE id < 3) "
+        "SELECT (SELECT count(*) FROM query_table('visits')), count(*) FROM visits WHERE id > 0",
+        "SELECT -id AS id FROM measurements alias ORDER BY alias.id LIMIT 3",
     ],
 )
 def test_rewrite_keeps_result(engines, text):
     client, connection = engines
     assert_same_result(client, text, connection.sql(text).to_arrow_table())
+
+
+def test_scan_returns_one_group_for_both_zeros(engines):
+    scan = (
+        engines[0]
+        .open_table("temperatures")
+        .scan(filter=pc.field("degrees") == 0, group_by=["degrees"], aggregates={"count": "count"})
+    )
+    assert repr(list_sorted_rows(scan.to_arrow())) == "[(0.0, 10)]"
 
 
 def test_row_number_bound_applies_after_sample(engines):

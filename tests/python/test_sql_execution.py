@@ -10,6 +10,7 @@ from nyala.local import LocalCluster, LocalClusterOptions
 from nyala.scan import Scan
 from nyala.sql import serial_attempt
 from nyala.sql.statement import Statement
+from nyala.sql.statement_context import StatementContext
 
 ROWS = pa.table({"id": range(1000), "amount": [1] * 1000})
 
@@ -88,3 +89,19 @@ def test_statement_needs_only_the_tablets_that_it_can_match(tmp_path):
             "WHERE a.id >= 900 AND b.id > 500",
         ):
             assert client.sql(statement).read_all()[0].to_pylist() == [100]
+
+
+@pytest.mark.parametrize("exception_type", [KeyboardInterrupt, SystemExit])
+@pytest.mark.parametrize("condition", ["true", "id > (SELECT avg(id) FROM {})"])
+def test_exception_of_a_signal_handler_ends_the_statement(
+    client, table, monkeypatch, condition, exception_type
+):
+    read_scan = StatementContext.read_scan
+
+    def interrupt_first_scan(*arguments):
+        monkeypatch.setattr(StatementContext, "read_scan", read_scan)
+        raise exception_type
+
+    monkeypatch.setattr(StatementContext, "read_scan", interrupt_first_scan)
+    with pytest.raises(exception_type):
+        client.sql(f"SELECT count(*) FROM {table.name} WHERE {condition.format(table.name)}")

@@ -20,6 +20,7 @@ NUMBER_TYPE_IDS = (
     *("tinyint", "smallint", "integer", "bigint", "hugeint", "decimal", "float", "double"),
     *("utinyint", "usmallint", "uinteger", "ubigint"),
 )
+MAX_DECIMAL_PRECISION = 38
 SQL_TYPES = {
     pa.bool_(): "BOOLEAN",
     pa.int8(): "TINYINT",
@@ -50,6 +51,22 @@ def check_comparable(column_type: pa.DataType, values: pa.Array) -> None:
     are_exact_numbers = is_exact_number(column_type) and is_exact_number(values.type)
     if not (are_exact_numbers or column_type.id == values.type.id):
         raise Untranslatable
+
+
+def check_common_type(left_type: pa.DataType, right_type: pa.DataType) -> None:
+    """Raises Untranslatable if `IN (subquery)` gives up fractional digits of either type."""
+    if not (is_exact_number(left_type) and is_exact_number(right_type)):
+        return
+    whole_digit_counts, scales = zip(*map(_count_digits, (left_type, right_type)), strict=True)
+    if max(whole_digit_counts) + max(scales) > MAX_DECIMAL_PRECISION:
+        raise Untranslatable
+
+
+def _count_digits(data_type: pa.DataType) -> tuple[int, int]:
+    """Returns the digits before and after the decimal point."""
+    if pa.types.is_decimal(data_type):
+        return data_type.precision - data_type.scale, data_type.scale
+    return len(str(1 << data_type.bit_width)), 0
 
 
 class Constants:
@@ -132,7 +149,7 @@ class Constants:
         # The common type of a list gives up fractional digits to stay within 38.
         if (
             len(nodes) > 1
-            and getattr(values.type, "precision", 0) == 38
+            and getattr(values.type, "precision", 0) == MAX_DECIMAL_PRECISION
             and values.type != own_type
         ):
             raise Untranslatable

@@ -16,6 +16,9 @@ from nyala.sql.syntax import Node, find_expressions
 from nyala.sql.top_rows import push_down_top_rows
 from nyala.sql.translator import Translator
 
+# Their rows depend only on the values of their arguments.
+GENERATING_TABLE_FUNCTIONS = ("range", "generate_series", "unnest", "repeat", "repeat_row")
+
 
 def rewrite_statement(session: Session, text: str, root: Node) -> str:
     """Returns a statement with the same result as `text`, whose tree is `root`.
@@ -35,6 +38,7 @@ def rewrite_statement(session: Session, text: str, root: Node) -> str:
         # alias() returns the text of its argument, which the rewrite changes.
         or any(node.get("function_name", "").lower() == "alias" for node in syntax.walk_tree(root))
         or not syntax.has_printable_modifiers(root)
+        or (session.common_tables and any(map(_may_read_named_relation, syntax.walk_tree(root))))
     ):
         return text
     try:
@@ -50,6 +54,14 @@ def rewrite_statement(session: Session, text: str, root: Node) -> str:
             raise
     session.discard_rewrite()
     return text
+
+
+def _may_read_named_relation(node: Node) -> bool:
+    """The tree does not show which common tables the text in `query_table('name')` refers to."""
+    return (
+        node.get("type") == "TABLE_FUNCTION"
+        and syntax.get_function_name(node["function"]) not in GENERATING_TABLE_FUNCTIONS
+    )
 
 
 def _keep_output_names(session: Session, root: Node, root_names: list[str]) -> None:

@@ -42,7 +42,7 @@ class SerialAttempt:
 
     @contextlib.contextmanager
     def enforce_limits(
-        self, connection: duckdb.DuckDBPyConnection, errors: list[Error]
+        self, connection: duckdb.DuckDBPyConnection, errors: list[BaseException]
     ) -> Iterator[None]:
         """Appends to `errors` before it interrupts `connection`, which the caller's thread uses."""
         clock_id = time.pthread_getcpuclockid(threading.get_ident())

@@ -8,7 +8,6 @@ import duckdb
 import pyarrow as pa
 
 from nyala.conditions import Untranslatable
-from nyala.errors import Error
 from nyala.sql.database import Database, Databases
 from nyala.sql.keywords import find_shadowed_keywords
 from nyala.sql.source import Source, SourceDataset
@@ -56,7 +55,7 @@ class Session:
         self._is_in_transaction = False
         self.tables: dict[str, Source] = {}  # By lowercase name.
         self.sources: dict[str, Source] = {}  # By generated name.
-        self.scan_errors: list[Error] = []
+        self.scan_errors: list[BaseException] = []
         # By lowercase name. None if the statement has several relations of that name.
         self.common_tables: dict[str, Node | None] = {}
         self._is_common_table_small: dict[str, bool] = {}

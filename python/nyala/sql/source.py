@@ -117,7 +117,9 @@ class SourceDataset(Dataset):
     the scans are appended to `errors` as well.
     """
 
-    def __init__(self, source: Source, context: StatementContext, errors: list[Error]) -> None:
+    def __init__(
+        self, source: Source, context: StatementContext, errors: list[BaseException]
+    ) -> None:
         fields = {each.name: each for each in source.schema}
         if source.query.is_aggregation:
             # These come first, since DuckDB reads the first column if it needs none.
@@ -149,7 +151,7 @@ class SourceDataset(Dataset):
                 for batch in combine_small_batches(self._context.read_scan(key, rows, open_scan)):
                     # A group key is nullable even if its column is not.
                     yield pa.record_batch(batch.columns, schema) if names else batch
-            except Error as error:
+            except (Error, KeyboardInterrupt, SystemExit) as error:
                 self._errors.append(error)
                 raise
 

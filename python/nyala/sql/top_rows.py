@@ -144,10 +144,16 @@ def _translate_key(translator: Translator, select: Node, node: Node) -> Expressi
     items = select["select_list"]
     aliases = {fold_case(item["alias"]) for item in items}
     if not any(node is item for item in items) and any(
-        get_bare_name(each) in aliases for each in find_expressions(node, "COLUMN_REF")
+        fold_case(each["column_names"][-1]) in aliases and _may_name_item(each)
+        for each in find_expressions(node, "COLUMN_REF")
     ):
         raise Untranslatable
     return translator.translate_value(node)
+
+
+def _may_name_item(reference: Node) -> bool:
+    """DuckDB reads `alias.name` as a select item, even if the table has that alias."""
+    return list(map(fold_case, reference["column_names"][:-1])) in ([], ["alias"])
 
 
 def _create_query(

@@ -9,7 +9,7 @@ from nyala import conditions
 from nyala.conditions import MIRRORED_KINDS, Untranslatable
 from nyala.errors import InvalidArgument
 from nyala.expressions import Expression, Kind, PredicateKind, Query
-from nyala.sql.constants import Constants, check_comparable, is_null_literal
+from nyala.sql.constants import Constants, check_common_type, check_comparable, is_null_literal
 from nyala.sql.session import Session
 from nyala.sql.source import Source
 from nyala.sql.syntax import (
@@ -103,6 +103,7 @@ class Translator:
                 operand = self.translate_value(child)
                 values = self.session.evaluate_query(node["subquery"]["node"])
                 check_comparable(operand.type, values)
+                check_common_type(operand.type, values.type)
                 return _create_membership_test(operand, values)
             case {"class": "COLUMN_REF"}:
                 return conditions.create_truth_test(self.translate_value(node))

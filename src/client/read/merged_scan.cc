@@ -122,7 +122,7 @@ class MergedScan : public ScanStream, public std::enable_shared_from_this<Merged
   void ResetMerger() {
     result_ = query::Batch({});
     next_row_ = 0;
-    merger_ = std::make_unique<query::QueryEvaluator>(*plan_.query.compiled->merge_query);
+    merger_ = std::make_unique<query::QueryEvaluator>(*plan_.query.compiled->final_merge_query);
   }
 
   const ScanServices services_;
