@@ -1,5 +1,6 @@
 """A copy of a table with a version column ignores the same replayed writes as its source."""
 
+import json
 from datetime import datetime
 
 import duckdb
@@ -123,3 +124,80 @@ def test_import_reports_tombstones_that_it_cannot_store(run_nyala, source, copy,
 
     pq.write_table(pq.read_table(path), path)
     assert "has no tombstones" in run_nyala("table", "import", copy.name, path).stderr
+
+
+def test_empty_export_in_a_directory_keeps_its_tombstones(run_nyala, source, copy, tmp_path):
+    source.delete([row | {"count": 9} for row in LIVE_ROWS])
+    run_nyala("table", "export", source.name, tmp_path / "rows.jsonl")
+    assert (tmp_path / "rows.jsonl").stat().st_size == 0
+    copy.insert(ROWS)
+    run_nyala("table", "import", copy.name, tmp_path, "--tombstones", "all")
+    assert list_rows(copy) == []
+
+
+@pytest.mark.parametrize("pattern", [None, "*"])
+def test_sidecar_is_no_data_file(run_nyala, source, copy, tmp_path, pattern):
+    run_nyala("table", "export", source.name, tmp_path / "day=2027-01-10.csv")
+    run_nyala("table", "import", copy.name, *(tmp_path.glob(pattern) if pattern else [tmp_path]))
+    copy.upsert(ROWS)
+    assert list_rows(copy) == LIVE_ROWS
+
+
+def test_import_reports_the_sidecar_of_a_renamed_file(run_nyala, source, copy, tmp_path):
+    run_nyala("table", "export", source.name, tmp_path / "rows.csv")
+    (tmp_path / "rows.csv").rename(tmp_path / "other.csv")
+    message = run_nyala("table", "import", copy.name, tmp_path).stderr
+    assert "_rows.csv.tombstones belongs to no imported file" in message
+
+
+def test_edited_export_creates_no_table_without_its_definition(run_nyala, client, source, tmp_path):
+    path, copy_name = tmp_path / "rows.csv", f"{source.name}_copy"
+    run_nyala("table", "export", source.name, path)
+    path.write_text(path.read_text().replace('"a"', '"b"'))
+    command = ["table", "import", copy_name, path, "--create"]
+    assert "has changed since" in run_nyala(*command, exit_code=1).stderr
+    assert copy_name not in client.list_tables()
+    run_nyala(*command, "--tombstones", "absent-keys")
+    copy = client.open_table(copy_name)
+    copy.upsert(ROWS[1:])
+    assert list_rows(copy) == [row | {"name": "b"} for row in LIVE_ROWS]
+
+
+@pytest.mark.parametrize(
+    ("key_type", "ranges", "exit_code", "expected_text"),
+    [(pa.int64(), [(0, 100)], 0, "skipped 1 of"), (pa.int8(), [(None, None)], 1, "rejected 1 of")],
+)
+def test_unstorable_tombstone_does_not_stop_the_others(
+    run_nyala, client, source, copy, tmp_path, key_type, ranges, exit_code, expected_text
+):
+    copy.delete([{"id": key, "count": 2} for key in (50, 500)])
+    run_nyala("table", "export", copy.name, tmp_path / "a.parquet")
+    run_nyala("table", "export", source.name, tmp_path / "b.parquet")
+    target = client.create_table(
+        f"{source.name}_target",
+        SIMPLE_SCHEMA.set(0, pa.field("id", key_type)),
+        ["id"],
+        version_column="count",
+        range_columns=["id"],
+        ranges=ranges,
+    )
+    result = run_nyala("table", "import", target.name, tmp_path, exit_code=exit_code)
+    assert f"a.parquet: {expected_text}" in result.stderr
+    target.upsert([*ROWS, {"id": 50, "count": 1}])
+    assert list_rows(target) == LIVE_ROWS
+
+
+@pytest.mark.parametrize(
+    ("options", "exit_code", "expected_counts"), [([], 1, [1, 0, 2]), (["--upsert"], 0, [1, 2, 0])]
+)
+def test_row_of_an_older_version_does_not_count_as_imported(
+    run_nyala, source, tmp_path, options, exit_code, expected_counts
+):
+    path = tmp_path / "rows.csv"
+    path.write_text("id,name,count\n1,deleted,1\n3,older,2\n7,new,1\n")
+    result = run_nyala(
+        "table", "import", source.name, path, "--json", *options, exit_code=exit_code
+    )
+    report = json.loads(result.stdout)
+    counts = [report[f"{kind}_count"] for kind in ("imported", "ignored", "rejected")]
+    assert counts == expected_counts

@@ -171,6 +171,15 @@ def test_total_label_in_a_text_column(tmp_path, text, expected_positions):
         (["Jan;1.200,50;1", "Feb;(200);1", "Q1 Total;1.000,50;2", "Apr;5;1"], [4]),
         (["Rent;9;1", "", "Dim Sum;3.33;1", "Tea;3.33;1", "Food Total;6.67;"], [6]),
         (["Jan;3;1", "Feb;4;1", "Q1 Sum;7;", "Q1 Average;3.5;"], [4, 5]),
+        (["Noodles;8.5;", "Dim Sum;12;", "Rice;3;1"], []),
+        (["Noodles;8.5;", "Total;12;", "Rice;3;1"], [3]),
+        (["Theft;1200;480011", "Fire;560;480012", "General Average;18000;480013", "Loss;7;1"], []),
+        (["Theft;1200;2027", "Fire;560;2027", "General Average;18000;2027", "Loss;7;2027"], []),
+        (["Theft;1200;2027", "Fire;560;2027", "Q1 Average;880;2027", "Loss;7;2027"], [4]),
+        (["Theft;1200;4", "Fire;560;8", "General Average;880;19", "Loss;7;1"], []),
+        (["Fee;40;1", "Rent;900;2", "Lump Sum;5000;3", "Tax;7;4"], []),
+        (["Fee;400;7", "Rent;900;2", "Lump Sum;1310;5", "Tax;7;4"], []),
+        (["Jan;400;0.5", "Feb;900;0.7", "Q1 Total;1301;0.6", "Apr;7;4"], [4]),
     ],
 )
 def test_label_with_other_words_is_a_total_by_layout_or_arithmetic(
@@ -179,6 +188,33 @@ def test_label_with_other_words_is_a_total_by_layout_or_arithmetic(
     monkeypatch.setattr("nyala.files.source.CHUNK_BYTES", chunk_bytes)
     (tmp_path / "rows.csv").write_text("\n".join(["id;price;count", *lines]))
     assert list(read_path(tmp_path)[1]) == expected_positions
+
+
+def test_import_lists_skipped_totals_and_similar_data_rows(run_nyala, table_name, tmp_path):
+    path = tmp_path / "rows.csv"
+    path.write_text("id,price\nSoup,5\nDim Sum,12\nRice,3\nTotal,20\n")
+    arguments = ("--create", "--primary-key", "id", "--total-rows", "skip")
+    result = run_nyala("table", "import", table_name, path, *arguments)
+    assert "skipped the total in row 5" in result.stderr
+    assert "the label in row 3 resembles" in result.stderr
+    assert "Imported 3 rows" in result.stdout
+
+
+@pytest.mark.parametrize("chunk_bytes", [8, 1 << 20])
+@pytest.mark.parametrize("header", ["id,kg", "\ufeffid,kg", '\ufeff"id","kg"', "id, kg"])
+def test_repeated_header_is_not_data(tmp_path, monkeypatch, chunk_bytes, header):
+    monkeypatch.setattr("nyala.files.source.CHUNK_BYTES", chunk_bytes)
+    (tmp_path / "rows.csv").write_text(f"{header}\n1,950\n{header}\n2,87\n{header}\n")
+    assert read_path(tmp_path) == ([{"id": 1, "kg": 950}, {"id": 2, "kg": 87}], {})
+
+
+def test_repeated_header_among_texts_needs_an_option(tmp_path):
+    (tmp_path / "rows.csv").write_text("id\nname\nid\nsize\n")
+    rows, rejections = read_path(tmp_path)
+    assert [row["id"] for row in rows] == ["name", "size"]
+    assert list(rejections) == [3] and "--repeated-headers" in rejections[3]
+    assert read_path(tmp_path, repeated_headers="skip") == (rows, {})
+    assert len(read_path(tmp_path, repeated_headers="keep")[0]) == 3
 
 
 def test_sql_finds_rows_of_a_partitioned_directory(run_nyala, client, table_name, tmp_path):

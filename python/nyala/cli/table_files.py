@@ -32,6 +32,7 @@ from nyala.files.exporting import export_scan, read_tombstones
 from nyala.files.file_ids import assign_file_ids
 from nyala.files.formats import FORMATS, select_format
 from nyala.files.importing import (
+    IGNORED_MESSAGE,
     READ_ERRORS,
     UPSERT_WARNING,
     create_table_for_files,
@@ -40,7 +41,13 @@ from nyala.files.importing import (
 )
 from nyala.files.partitions import list_data_files
 from nyala.files.source import ReadOptions
-from nyala.files.tombstones import TOMBSTONE_MODES, open_tombstone_file
+from nyala.files.tombstones import (
+    TOMBSTONE_MODES,
+    TombstoneResult,
+    list_unused_sidecars,
+    open_tombstone_file,
+    remove_sidecars,
+)
 from nyala.table import Table
 from nyala.type_names import format_type
 from nyala.writing import Operation
@@ -152,6 +159,12 @@ def parse_delimiter(context: click.Context, parameter: click.Parameter, text: st
     help="What to do with a CSV row that looks like a spreadsheet's total.",
 )
 @click.option(
+    "--repeated-headers",
+    type=click.Choice(["skip", "keep"]),
+    help="What to do with a CSV row that repeats the header. "
+    "Default: skip it if the file has a column of numbers or dates, and otherwise reject it.",
+)
+@click.option(
     "--truncate-nanoseconds",
     is_flag=True,
     help="Round timestamps down to microseconds; do not reject their rows.",
@@ -189,7 +202,6 @@ def import_files(
     column_texts: list[str],
     hash_buckets: int | None,
     upsert: bool,
-    tombstone_mode: str | None,
     equal_files: str | None,
     file_format: str | None,
     rejections_file: Any,
@@ -203,11 +215,12 @@ def import_files(
     """
     if not should_create and (primary_key or column_texts or hash_buckets):
         raise click.UsageError("--primary-key, --column and --hash-buckets need --create.")
-    paths = [file for path in paths for file in list_data_files(path)]
+    given_paths = paths
+    paths = remove_sidecars([file for path in paths for file in list_data_files(path)])
     options = ReadOptions(format=file_format, **read_options)
     column_types = {field.name: field.type for field in map(parse_field, column_texts)}
     operation = Operation.UPSERT if upsert else Operation.INSERT
-    imported_count = rejected_count = 0
+    imported_count = ignored_count = rejected_count = 0
     first_rejections: list[dict[str, Any]] = []
     with (
         _show_progress() as progress,
@@ -228,15 +241,25 @@ def import_files(
             print_message(f"Created table {name!r} ({columns}).")
         sources = open_sources(paths, options, table.primary_key)
         assign_file_ids(table, sources, equal_files)
+        if options.tombstone_mode != "none":
+            for path in list_unused_sidecars(given_paths, paths):
+                print_message(
+                    f"{path} belongs to no imported file, so its tombstones are not imported. If "
+                    "its file was renamed or compressed, restore that file as it was exported."
+                )
         tombstone_files = [
-            open_tombstone_file(source, table.description, tombstone_mode, print_message)
-            for source in sources
+            open_tombstone_file(source, table.description, print_message) for source in sources
         ]
         for source in sources:
             task = progress.add_task(escape_control_characters(source.path.name), total=1, rows="")
             for result in import_file(table, source, operation):
                 imported_count += result.imported_count
-                for position, message in result.rejections:
+                rejections = result.rejections
+                if upsert:
+                    ignored_count += len(result.ignored_rows)
+                else:
+                    rejections = sorted(rejections + result.ignored_rows)
+                for position, message in rejections:
                     rejected_count += 1
                     line = f"{source.path}, {source.position_name} {position}: {message}"
                     if rejections_file is not None:
@@ -252,16 +275,20 @@ def import_files(
             progress.remove_task(task)
             for notice in source.list_notices():
                 print_message(f"{source.path}: {notice}.")
-        if kept_row_count := sum(
-            each.write_to_table(table, should_delete_rows=tombstone_mode == "all")
+        tombstone_results = [
+            each.write_to_table(table, should_delete_rows=options.tombstone_mode == "all")
             for each in filter(None, tombstone_files)
-        ):
-            print_message(
-                f"Table {name!r} keeps {format_row_count(kept_row_count)} that the exported table "
-                "had deleted. --tombstones all deletes such rows."
-            )
+        ]
+        for message in _describe_tombstone_results(name, tombstone_results):
+            print_message(message)
+        if ignored_count:
+            print_message(f"Ignored {format_row_count(ignored_count)}: {IGNORED_MESSAGE}.")
     if as_json:
-        counts = {"imported_count": imported_count, "rejected_count": rejected_count}
+        counts = {
+            "imported_count": imported_count,
+            "ignored_count": ignored_count,
+            "rejected_count": rejected_count,
+        }
         print_json({"table": name, **counts, "rejections": first_rejections})
     else:
         click.echo(f"Imported {format_row_count(imported_count)} into table {name!r}.")
@@ -269,6 +296,27 @@ def import_files(
         is_truncated = rejected_count > MAX_PRINTED_REJECTION_COUNT and rejections_file is None
         hint = "; --rejections FILE lists all of them" if is_truncated else ""
         raise click.ClickException(f"rejected {format_row_count(rejected_count)}{hint}")
+    if failure_count := sum(each.failure_count for each in tombstone_results):
+        raise click.ClickException(f"rejected {failure_count:,} of the tombstones")
+
+
+def _describe_tombstone_results(name: str, results: list[TombstoneResult]) -> Iterator[str]:
+    for result in results:
+        if result.out_of_range_count:
+            yield (
+                f"{result.path}: skipped {result.out_of_range_count:,} of its tombstones, whose "
+                f"keys are in no range of table {name!r}."
+            )
+        if result.failure_count:
+            yield (
+                f"{result.path}: rejected {result.failure_count:,} of its tombstones, so a "
+                f"replayed write can revive their rows. The first: {result.first_failure}"
+            )
+    if kept_row_count := sum(each.kept_row_count for each in results):
+        yield (
+            f"Table {name!r} keeps {format_row_count(kept_row_count)} that the exported table "
+            "had deleted. --tombstones all deletes such rows."
+        )
 
 
 @click.command("export")

@@ -7,7 +7,9 @@ unless the file quotes every cell.
 import codecs
 import itertools
 import threading
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
+from functools import cached_property
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -34,6 +36,7 @@ from nyala.files.csv_quotes import (
 )
 from nyala.files.formatting import is_unquoted_in_csv, unescape_formulas
 from nyala.files.partitions import parse_partition_texts
+from nyala.files.repeated_headers import find_repeated_headers, is_number_column
 from nyala.files.source import GENERATED_KEY, Chunk, ReadOptions, Rejection, Source
 from nyala.files.spellings import AmbiguousText
 from nyala.files.text_columns import is_blank
@@ -44,6 +47,16 @@ HEADER_SEARCH_BYTES = 512 << 10
 MAX_QUOTED_CELL_BYTES = 32 << 20
 MAX_LISTED_ROW_COUNT = 10
 TEXT_TYPES = (pa.string(), pa.binary())
+MULTILINE_NOTICE = (
+    "a quoted cell has line breaks in {rows}; if those lines are rows, import with --quoting none "
+    "(--quoting double omits this notice)"
+)
+SKIPPED_HEADER_NOTICE = "skipped the repetition of the header in {rows}"
+SKIPPED_TOTAL_NOTICE = "skipped the total in {rows}"
+STORED_LABEL_NOTICE = (
+    "the label in {rows} resembles that of a total, but was read as data, since neither the layout "
+    "nor the numbers confirm it (--total-rows keep omits this notice)"
+)
 
 Block = tuple[bytes, float]  # An element of `read_blocks()`.
 Result = TypeVar("Result")
@@ -62,22 +75,18 @@ class CsvSource(Source):
         self._prepare_block(self._header.text.encode())
         self._aggregate_indexes: list[set[int]] = []  # The cached `confirm_by_arithmetic()`.
         self._aggregate_lock = threading.Lock()
-        self._multiline_row_count = 0
-        self._first_multiline_positions: list[int] = []
+        self._notice_row_counts: Counter[str] = Counter()  # Both by the notice's template.
+        self._first_notice_positions: dict[str, list[int]] = {}
 
     def list_notices(self) -> list[str]:
         notices = []
         if (row_number := self._header.row_number) > 1:
             notices.append(f"row {row_number} is the header, so the rows above it were skipped")
-        if row_count := self._multiline_row_count:
-            positions = ", ".join(map(str, self._first_multiline_positions))
+        for template, row_count in self._notice_row_counts.items():
+            positions = ", ".join(map(str, self._first_notice_positions[template]))
             if row_count > MAX_LISTED_ROW_COUNT:
                 positions += f" and {row_count - MAX_LISTED_ROW_COUNT:,} more"
-            notices.append(
-                f"a quoted cell has line breaks in row{'s' * (row_count > 1)} {positions}; if "
-                "those lines are rows, import with --quoting none (--quoting double omits this "
-                "notice)"
-            )
+            notices.append(template.format(rows=f"row{'s' * (row_count > 1)} {positions}"))
         return notices
 
     def list_stored_names(self) -> list[str]:
@@ -202,11 +211,35 @@ class CsvSource(Source):
             chunk, row_count = self._parse_block(*block)
             if self.options.total_rows != "keep":
                 self._remove_total_rows(chunk, block_index, previous_block, next_block is None)
+            if self.options.repeated_headers != "keep":
+                self._remove_repeated_headers(chunk)
             return function(chunk), row_count
 
         blocks = itertools.chain([None], self._read_data_blocks(), [None])
         neighbors = itertools.pairwise(itertools.pairwise(blocks))
         return map_in_parallel(process_block, enumerate(neighbors))
+
+    def _remove_repeated_headers(self, chunk: Chunk) -> None:
+        """Files that were concatenated, and reports of several pages, have such rows."""
+        batch = chunk.batch.select(self._names)
+        if not (indexes := find_repeated_headers(batch)):
+            return
+        if self.options.repeated_headers == "skip" or self._has_number_column:
+            chunk.add_notice(SKIPPED_HEADER_NOTICE, indexes)
+            chunk.remove_rows(indexes)
+            return
+        message = (
+            "it repeats the header; pass --repeated-headers skip to leave such rows out, or "
+            "--repeated-headers keep if it is data"
+        )
+        chunk.reject_rows(dict.fromkeys(indexes, message))
+
+    @cached_property
+    def _has_number_column(self) -> bool:
+        """Whether the first block shows that the header's names cannot be values."""
+        chunk, _ = self._parse_block(*next(self._read_data_blocks()))
+        chunk.remove_rows(find_repeated_headers(chunk.batch.select(self._names)))
+        return any(is_number_column(name, chunk.batch[name]) for name in self._names)
 
     def _remove_total_rows(
         self, chunk: Chunk, block_index: int, previous_block: Block | None, ends_file: bool
@@ -227,7 +260,9 @@ class CsvSource(Source):
                     self._aggregate_indexes = confirm_by_arithmetic(batches)
             indexes |= self._aggregate_indexes[block_index]
         labels_by_index = {index: candidates[index] for index in sorted(indexes)}
+        chunk.add_notice(STORED_LABEL_NOTICE, sorted(candidates.keys() - indexes))
         if self.options.total_rows == "skip":
+            chunk.add_notice(SKIPPED_TOTAL_NOTICE, labels_by_index)
             chunk.remove_rows(labels_by_index)
             return
         advice = "pass --total-rows skip to leave such rows out, or --total-rows keep if it is data"
@@ -293,17 +328,19 @@ class CsvSource(Source):
             for position, row in malformed_rows.items()
             if row.text.strip(f'{header.delimiter} \t"\x1a')
         ]
-        multiline_positions = [positions[index] for index in multiline_indexes]
-        chunk = Chunk(combine_batches(table), positions, progress, rejections, multiline_positions)
+        chunk = Chunk(combine_batches(table), positions, progress, rejections)
+        chunk.add_notice(MULTILINE_NOTICE, multiline_indexes)
         return chunk, row_count
 
     def _number_chunks(self, results: Iterator[tuple[Chunk, int]]) -> Iterator[Chunk]:
         offset = self._header.row_number
-        self._multiline_row_count, self._first_multiline_positions = 0, []
+        self._notice_row_counts, self._first_notice_positions = Counter(), {}
         for chunk, row_count in results:
-            self._multiline_row_count += len(chunk.multiline_positions)
-            self._first_multiline_positions += [offset + each for each in chunk.multiline_positions]
-            del self._first_multiline_positions[MAX_LISTED_ROW_COUNT:]
+            for template, positions in chunk.notice_positions.items():
+                self._notice_row_counts[template] += len(positions)
+                first_positions = self._first_notice_positions.setdefault(template, [])
+                first_positions += [offset + each for each in positions]
+                del first_positions[MAX_LISTED_ROW_COUNT:]
             if len(chunk.positions) == row_count:
                 chunk.positions = range(offset + 1, offset + 1 + row_count)
             else:

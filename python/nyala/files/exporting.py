@@ -23,11 +23,11 @@ from nyala.files.formatting import (
     is_unquoted_in_csv,
 )
 from nyala.files.parquet_source import DEFINITION_METADATA_KEY
+from nyala.files.partitions import get_sidecar_path
 from nyala.files.source import COMPRESSIONS_BY_SUFFIX
 from nyala.files.tombstones import (
     DIGEST_METADATA_KEY,
     compute_file_sha256,
-    get_sidecar_path,
     write_tombstone_blocks,
 )
 from nyala.scan import LocalSteps, Scan

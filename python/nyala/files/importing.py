@@ -30,11 +30,13 @@ from nyala.type_names import format_type
 from nyala.writing import Operation, WriteFuture
 
 READ_ERRORS = (InvalidArgument, pa.ArrowException, OSError)
+IGNORED_MESSAGE = "the table has a row or a tombstone of its key with a later version"
 UPSERT_WARNING = "--upsert also overwrites older rows that have a key of the files"
 
 
 class ChunkResult(NamedTuple):
     imported_count: int
+    ignored_rows: list[Rejection]  # The table has a higher version of their keys.
     rejections: list[Rejection]
     progress: float
 
@@ -67,7 +69,7 @@ def open_sources(
 def read_stored_definition(path: Path, options: ReadOptions) -> dict[str, Any] | None:
     """Returns the definition of the table that `path` was exported from, if the file has it."""
     if select_format(path, options.format) != "parquet":
-        return read_sidecar_definition(path)
+        return read_sidecar_definition(path, options.tombstone_mode)
     return ParquetSource(path, options).read_definition()
 
 
@@ -226,5 +228,12 @@ def _wait_for_chunk(source: Source, chunk: PendingChunk) -> ChunkResult:
             f"some later rows may be written too, so repeat it with --upsert ({UPSERT_WARNING})"
         )
     rejections = [Rejection(chunk.positions[each.index], each.message) for each in row_errors]
-    imported_count = len(chunk.positions) - len(row_errors)
-    return ChunkResult(imported_count, sorted(chunk.rejections + rejections), chunk.progress)
+    if isinstance(error, RowErrors):
+        ignored_indexes = error.ignored_rows
+    else:
+        ignored_indexes = [] if chunk.future is None else chunk.future.result().ignored_rows
+    ignored_rows = [Rejection(chunk.positions[each], IGNORED_MESSAGE) for each in ignored_indexes]
+    imported_count = len(chunk.positions) - len(row_errors) - len(ignored_rows)
+    return ChunkResult(
+        imported_count, ignored_rows, sorted(chunk.rejections + rejections), chunk.progress
+    )

@@ -1,5 +1,6 @@
 """Directories of files, and the columns that Hive-style directory names (region=north) hold."""
 
+import hashlib
 import os
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -30,6 +31,15 @@ def parse_directory_names(parts: Sequence[str]) -> dict[str, str | None]:
     }
 
 
+def get_sidecar_path(path: Path) -> Path:
+    """Spark, pyarrow and the import skip a name that starts with "_" when they read a directory."""
+    path = path.resolve()
+    name = path.name.encode(errors="surrogateescape")
+    return path.with_name(
+        f"_{path.name if len(name) <= 200 else hashlib.sha256(name).hexdigest()}.tombstones"
+    )
+
+
 def list_data_files(path: Path) -> list[Path]:
     """Returns `path` if it is a file, and otherwise the data files below it."""
     if path.is_file():
@@ -50,9 +60,10 @@ def _walk_directory(directory: Path) -> Iterator[Path]:
                 f"{directory} has the transaction log {path.name}, so its files may hold deleted "
                 "rows; export that table as plain Parquet first"
             )
-        if path.name.startswith(("_", ".")) and "=" not in path.name:  # _SUCCESS, .part-0.crc
+        is_partition = "=" in path.name and path.is_dir()
+        if path.name.startswith(("_", ".")) and not is_partition:  # _SUCCESS, .part-0.crc
             continue
         if path.is_dir():
             yield from _walk_directory(path)
-        elif path.stat().st_size > 0:
+        elif path.stat().st_size > 0 or get_sidecar_path(path).exists():
             yield path

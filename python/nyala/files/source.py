@@ -43,6 +43,9 @@ class ReadOptions:
     date_format: str | None = None
     quoted_empty: str | None = None  # What the CSV cell "" means: "null" or "text".
     total_rows: str = "reject"  # What happens to a CSV file's total rows; or "skip" or "keep".
+    # Likewise for a row that repeats its header. None skips it if that cannot be data.
+    repeated_headers: str | None = None
+    tombstone_mode: str | None = None  # One of TOMBSTONE_MODES, if the user has chosen one.
     ignore_unknown_columns: bool = False
     unescape_formulas: bool = True
     truncate_nanoseconds: bool = False
@@ -62,7 +65,12 @@ class Chunk:
     positions: Sequence[int]
     progress: float  # The fraction of the file that has been read.
     rejections: list[Rejection] = field(default_factory=list)
-    multiline_positions: Sequence[int] = ()  # In a CSV block: the rows that have a line break.
+    # In a CSV block: the rows that each notice lists, by the template of that notice.
+    notice_positions: dict[str, list[int]] = field(default_factory=dict)
+
+    def add_notice(self, template: str, indexes: Iterable[int]) -> None:
+        if positions := [self.positions[index] for index in indexes]:
+            self.notice_positions[template] = positions
 
     def remove_rows(self, indexes: Iterable[int]) -> None:
         if removed_indexes := set(indexes):

@@ -6,7 +6,8 @@ to no row group, and a text file in a sidecar file. See docs/formats.md.
 
 import hashlib
 import json
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -15,11 +16,12 @@ import pyarrow.compute as pc
 import pyarrow.parquet
 
 from nyala.description import TableDescription
-from nyala.errors import InvalidArgument, RowErrors
+from nyala.errors import InvalidArgument, RowErrorCode, RowErrors
 from nyala.files.column_names import find_matching_name
 from nyala.files.parquet_batches import open_parquet_file
 from nyala.files.parquet_source import ParquetSource
 from nyala.files.parquet_types import convert_stored_values
+from nyala.files.partitions import get_sidecar_path
 from nyala.files.source import Chunk, ReadOptions, Source
 from nyala.table import Table
 
@@ -32,31 +34,51 @@ SKIP_ADVICE = (
 )
 
 
-def get_sidecar_path(path: Path) -> Path:
-    """Spark, pyarrow and the import skip a name that starts with "_" when they read a directory."""
-    path = path.resolve()
-    name = path.name.encode(errors="surrogateescape")
-    return path.with_name(
-        f"_{path.name if len(name) <= 200 else hashlib.sha256(name).hexdigest()}.tombstones"
-    )
-
-
 def compute_file_sha256(path: Path) -> bytes:
     with path.open("rb") as file:
         return hashlib.file_digest(file, "sha256").hexdigest().encode()
 
 
-def read_sidecar_definition(path: Path) -> dict[str, Any] | None:
-    """Returns the table definition of the text file `path`, unless it changed after its export."""
+def remove_sidecars(paths: Sequence[Path]) -> list[Path]:
+    """A shell's pattern such as `exports/*` lists the sidecars beside their files."""
+    sidecar_paths = set(map(get_sidecar_path, paths))
+    return [path for path in paths if path.resolve() not in sidecar_paths]
+
+
+def list_unused_sidecars(paths: Sequence[Path], data_paths: Sequence[Path]) -> list[Path]:
+    """Returns those in the directories among `paths` that belong to none of `data_paths`."""
+    used_paths = set(map(get_sidecar_path, data_paths))
+    sidecar_paths = (each for path in paths for each in sorted(path.rglob("_*.tombstones")))
+    return [path for path in sidecar_paths if path.resolve() not in used_paths]
+
+
+def read_sidecar_definition(path: Path, mode: str | None) -> dict[str, Any] | None:
+    """Returns the table definition of the text file `path`. `mode` decides for a changed file."""
     sidecar_path = get_sidecar_path(path)
-    if not sidecar_path.exists() or not _matches_sidecar(path):
+    if not sidecar_path.exists():
+        return None
+    if mode is None:
+        _check_file_is_unchanged(path)
+    elif mode == "none" and not _matches_sidecar(path):
         return None
     return ParquetSource(sidecar_path, ReadOptions()).read_definition()
 
 
+def _check_file_is_unchanged(path: Path) -> None:
+    if not _matches_sidecar(path):
+        raise InvalidArgument(
+            f"{path} has changed since it was exported with the table definition and the "
+            f"tombstones in {get_sidecar_path(path)}; --tombstones absent-keys uses them anyway, "
+            f"and {SKIP_ADVICE}"
+        )
+
+
 def _matches_sidecar(path: Path) -> bool:
-    with open_parquet_file(get_sidecar_path(path)) as file:
-        digest: bytes | None = (file.metadata.metadata or {}).get(DIGEST_METADATA_KEY)
+    try:
+        with open_parquet_file(get_sidecar_path(path)) as file:
+            digest: bytes | None = (file.metadata.metadata or {}).get(DIGEST_METADATA_KEY)
+    except pa.ArrowInvalid:  # A damaged sidecar matches no file.
+        return False
     return digest == compute_file_sha256(path)
 
 
@@ -73,6 +95,19 @@ def write_tombstone_blocks(stream: pa.NativeFile, blocks: Iterable[pa.Table]) ->
     return {BLOCKS_METADATA_KEY: json.dumps(entries)}
 
 
+@dataclass
+class TombstoneResult:
+    path: Path
+    kept_row_count: int = 0  # The rows that the mode `all` would have deleted.
+    out_of_range_count: int = 0
+    failure_count: int = 0
+    first_failure: str = ""
+
+    def add_failures(self, messages: Sequence[str]) -> None:
+        self.failure_count += len(messages)
+        self.first_failure = self.first_failure or next(iter(messages), "")
+
+
 class TombstoneFile:
     """The tombstones of a Parquet export or a sidecar file. The constructor verifies them."""
 
@@ -84,21 +119,13 @@ class TombstoneFile:
         for _ in self._read_blocks():
             pass
 
-    def write_to_table(self, table: Table, should_delete_rows: bool) -> int:
-        """Returns the count of rows that stay only because `should_delete_rows` is false."""
-        kept_row_count = 0
-        try:
-            with table.writer() as writer:
-                for tombstones in self._read_batches():
-                    if not should_delete_rows:
-                        tombstones, row_count = _select_absent_keys(table, tombstones)
-                        kept_row_count += row_count
-                    writer.delete(tombstones)
-        except (InvalidArgument, RowErrors) as error:
-            raise InvalidArgument(
-                f"a tombstone of {self._source.path} was not stored: {error}; {SKIP_ADVICE}"
-            ) from None
-        return kept_row_count
+    def write_to_table(self, table: Table, should_delete_rows: bool) -> TombstoneResult:
+        """A tombstone that is rejected does not keep the others from being stored."""
+        result = TombstoneResult(self._source.path)
+        for chunk in self._read_chunks():
+            result.add_failures([each.message for each in chunk.rejections])
+            _write_tombstones(table, chunk.batch, should_delete_rows, result)
+        return result
 
     def _read_blocks(self) -> Iterator[bytes]:
         with self._source.path.open("rb") as file:
@@ -112,7 +139,7 @@ class TombstoneFile:
                     )
                 yield data
 
-    def _read_batches(self) -> Iterator[pa.RecordBatch]:
+    def _read_chunks(self) -> Iterator[Chunk]:
         for data in self._read_blocks():
             block = pyarrow.parquet.ParquetFile(pa.BufferReader(data))
             for batch in block.iter_batches(IMPORT_BATCH_ROW_COUNT):
@@ -121,10 +148,27 @@ class TombstoneFile:
                     for name, field in self._fields.items()
                 }
                 chunk = Chunk(pa.record_batch(columns), range(batch.num_rows), progress=0)
-                chunk = self._source.convert_chunk(chunk, self._fields)
-                if chunk.rejections:
-                    raise InvalidArgument(chunk.rejections[0].message)
-                yield chunk.batch
+                yield self._source.convert_chunk(chunk, self._fields)
+
+
+def _write_tombstones(
+    table: Table, tombstones: pa.RecordBatch, should_delete_rows: bool, result: TombstoneResult
+) -> None:
+    try:
+        selected = tombstones
+        if not should_delete_rows:
+            selected, row_count = _select_absent_keys(table, tombstones)
+            result.kept_row_count += row_count
+        table.delete(selected)
+    except RowErrors as error:
+        failures = [each.message for each in error.errors if each.code != RowErrorCode.NO_RANGE]
+        result.add_failures(failures)
+        result.out_of_range_count += len(error.errors) - len(failures)
+    except InvalidArgument as error:  # One invalid key fails the lookup of all.
+        if (middle := tombstones.num_rows // 2) == 0:
+            return result.add_failures([str(error)] * tombstones.num_rows)
+        for half in (tombstones[:middle], tombstones[middle:]):
+            _write_tombstones(table, half, should_delete_rows, result)
 
 
 def _select_absent_keys(table: Table, tombstones: pa.RecordBatch) -> tuple[pa.RecordBatch, int]:
@@ -143,14 +187,10 @@ def _select_absent_keys(table: Table, tombstones: pa.RecordBatch) -> tuple[pa.Re
 def open_tombstone_file(
     source: Source,
     description: TableDescription,
-    mode: str | None,
     report_notice: Callable[[str], None],
 ) -> TombstoneFile | None:
-    """Returns the tombstones that were exported with `source`, if the table can store them.
-
-    `mode` is one of TOMBSTONE_MODES, or None if the user has not chosen one.
-    """
-    if mode == "none":
+    """Returns the tombstones that were exported with `source`, if the table can store them."""
+    if (mode := source.options.tombstone_mode) == "none":
         return None
     if isinstance(source, ParquetSource):
         container = source
@@ -186,10 +226,7 @@ def open_tombstone_file(
             f"imported, {consequence}"
         )
         return None
-    if container is not source and mode is None and not _matches_sidecar(source.path):
-        raise InvalidArgument(
-            f"{source.path} has changed since it was exported with the tombstones in "
-            f"{container.path}; --tombstones absent-keys imports them anyway, and {SKIP_ADVICE}"
-        )
+    if container is not source and mode is None:
+        _check_file_is_unchanged(source.path)
     fields = dict(zip(names, map(description.schema.field, matches), strict=True))
     return TombstoneFile(container, block_list, fields)

@@ -4,6 +4,7 @@ A candidate is a row with a label that ends in a word such as "Total", followed 
 A word list has such rows too, so the layout or the arithmetic must confirm a candidate.
 """
 
+import itertools
 import math
 import re
 from collections import deque
@@ -55,7 +56,10 @@ def confirm_by_layout(
     ends_file: bool,
 ) -> set[int]:
     """Returns the indexes of the candidates that have a blank cell, end the file, have a label in
-    place of a number, or name the group of the row above. A filtered sheet does not add up."""
+    place of a number, or name the group of the row above. A filtered sheet does not add up.
+
+    For a label with other words, a cell that is blank in the row above too does not count.
+    """
     nonblank_indexes = pc.indices_nonzero(pc.invert(is_blank(_select_first_cells(batch))))
 
     def is_total(index: int, label: str) -> bool:
@@ -63,8 +67,12 @@ def confirm_by_layout(
         label_index = cells.index(label)
         cells_above = _get_cells(batch if index else read_previous_batch(), index - 1)
         group_name = label.rpartition(" ")[0]
+        is_generic = re.fullmatch(GENERIC_LABEL, label, re.IGNORECASE)
+        compared_cells = (
+            cells_above if any(cells_above) and not is_generic else [label] * len(cells)
+        )
         return (
-            "" in cells
+            any(above and not cell for cell, above in zip(cells, compared_cells, strict=True))
             or (ends_file and index == nonblank_indexes[-1].as_py())
             or any(map(NUMERIC_CELL.fullmatch, cells_above[: label_index + 1]))
             or group_name in filter(None, cells_above)
@@ -82,6 +90,7 @@ def confirm_by_arithmetic(batches: Iterable[pa.RecordBatch]) -> list[set[int]]:
 
     indexes_by_batch: list[set[int]] = []
     group_starts: deque[PrefixSums] = deque(maxlen=MAX_SUMMED_GROUP_COUNT)
+    last_values: list[float | None] = []  # Of the preceding batch.
     for candidates, columns in map_in_parallel(parse_batch, batches):
         if not group_starts:
             prefix = PrefixSums(0, [0.0] * len(columns))
@@ -91,7 +100,10 @@ def confirm_by_arithmetic(batches: Iterable[pa.RecordBatch]) -> list[set[int]]:
         for index in sorted({*candidates, *list_true_indexes(pc.coalesce(*columns).is_null())}):
             prefix, start = _add_rows(prefix, columns, start, index), index
             if index in candidates:
-                values = [numbers[index].as_py() for numbers in columns]
+                values = _select_evidence(
+                    _get_values(columns, index),
+                    _get_values(columns, index - 1) if index else last_values,
+                )
                 is_mean = "average" in candidates[index].lower()
                 if not any(_is_aggregate(values, each, prefix, is_mean) for each in group_starts):
                     continue
@@ -99,7 +111,25 @@ def confirm_by_arithmetic(batches: Iterable[pa.RecordBatch]) -> list[set[int]]:
             start = index + 1
             group_starts.append(prefix)
         prefix = _add_rows(prefix, columns, start, len(columns[0]))
+        if len(columns[0]):
+            last_values = _get_values(columns, -1)
     return indexes_by_batch
+
+
+def _get_values(columns: list[pa.Array], index: int) -> list[float | None]:
+    return [numbers[index].as_py() for numbers in columns]
+
+
+def _select_evidence(
+    values: list[float | None], values_above: list[float | None]
+) -> list[float | None]:
+    """Replaces a year or a serial number, which matches by chance, with None, if others remain."""
+    is_continued = [
+        value is not None and above is not None and value - above in (0, 1)
+        for value, above in itertools.zip_longest(values, values_above)
+    ]
+    evidence = [None if is_continued[index] else value for index, value in enumerate(values)]
+    return evidence if any(evidence) else values
 
 
 def _add_rows(prefix: PrefixSums, columns: list[pa.Array], start: int, end: int) -> PrefixSums:
@@ -115,17 +145,32 @@ def _add_rows(prefix: PrefixSums, columns: list[pa.Array], start: int, end: int)
 def _is_aggregate(
     values: list[float | None], start: PrefixSums, end: PrefixSums, is_mean: bool
 ) -> bool:
-    """One column suffices, since others may have ratios. The total of one row must repeat it."""
+    """One column suffices for a sum, since others may have ratios. A mean needs most columns.
+
+    The total of one row must repeat it.
+    """
     if (row_count := end.row_count - start.row_count) == 0:
         return False
-    matches = [
-        math.isclose(
-            value * (row_count if is_mean else 1), end_sum - start_sum, rel_tol=RELATIVE_TOLERANCE
-        )
-        for value, start_sum, end_sum in zip(values, start.sums, end.sums, strict=True)
-        if value is not None and (value or not any(values))
-    ]
-    return any(matches) and (row_count > 1 or all(matches))
+    matches: dict[int, bool] = {}  # By the file's column, which has two readings in `values`.
+    for index, value in enumerate(values):
+        if value is not None and (value or not any(values)):
+            total = end.sums[index] - start.sums[index]
+            is_match = _is_rounded_total(value, total, row_count, is_mean)
+            matches[index // 2] = matches.get(index // 2, False) or is_match
+    match_count = sum(matches.values())
+    if row_count == 1:
+        return 0 < match_count == len(matches)
+    return 2 * match_count > len(matches) if is_mean else match_count > 0
+
+
+def _is_rounded_total(value: float, total: float, row_count: int, is_mean: bool) -> bool:
+    """`value` and each of the rows that add up to `total` may be off by half of its last digit."""
+    unit = 10.0 ** -len(f"{value:f}".rstrip("0").partition(".")[2])
+    actual = value * row_count if is_mean else value
+    max_error = unit * (row_count if is_mean else (row_count + 1) / 2)
+    return math.isclose(actual, total, rel_tol=RELATIVE_TOLERANCE) and math.isclose(
+        actual, total, abs_tol=max_error
+    )
 
 
 def _parse_numbers(batch: pa.RecordBatch) -> list[pa.Array]:
