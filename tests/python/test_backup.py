@@ -235,7 +235,7 @@ def test_s3_backups_resume_add_changes_and_detect_damage(client, run_nyala, tabl
 
 
 # The archive of 0.3.0 ends with an unfinished backup, whose number is not reused.
-@pytest.mark.parametrize(("release", "next_number"), [("0.3.0", 4), ("0.4.0", 3)])
+@pytest.mark.parametrize(("release", "next_number"), [("0.3.0", 4), ("0.4.0", 3), ("0.5.0", 3)])
 def test_backups_of_each_release_restore_and_continue(
     client, table_name, tmp_path, release, next_number
 ):
