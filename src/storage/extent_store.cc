@@ -376,10 +376,9 @@ std::map<uint64_t, uint64_t> MeasureCoveredPrefixes(std::span<const ExtentRef> e
 
 class PackedExtentStore final : public ExtentStore {
  public:
-  // Each start numbers its files from a random 62-bit value, so no counter has to be durable.
-  PackedExtentStore(const Runtime& runtime, std::string path)
+  PackedExtentStore(const Runtime& runtime, std::string path, uint64_t first_file_id)
       : directory_(std::make_shared<Directory>(runtime, std::move(path))),
-        next_file_id_((runtime.random.GenerateUint64() >> 2) + 1) {}
+        next_file_id_(first_file_id) {}
   ~PackedExtentStore() override { directory_->SetRemovalEnabled(false); }
 
   absl::Status ListFiles() {
@@ -528,6 +527,14 @@ class PackedExtentStore final : public ExtentStore {
   std::map<std::array<uint64_t, 4>, std::weak_ptr<const Extent>> recovered_extents_;  // Likewise.
 };
 
+absl::StatusOr<std::unique_ptr<ExtentStore>> OpenPackedStore(const Runtime& runtime,
+                                                             std::string directory,
+                                                             uint64_t first_file_id) {
+  auto store = std::make_unique<PackedExtentStore>(runtime, std::move(directory), first_file_id);
+  NYALA_RETURN_IF_ERROR(store->ListFiles());
+  return store;
+}
+
 }  // namespace
 
 std::string GetExtentFilePath(const std::string& directory, uint64_t file_id) {
@@ -536,9 +543,13 @@ std::string GetExtentFilePath(const std::string& directory, uint64_t file_id) {
 
 absl::StatusOr<std::unique_ptr<ExtentStore>> ExtentStore::Open(const Runtime& runtime,
                                                                std::string directory) {
-  auto store = std::make_unique<PackedExtentStore>(runtime, std::move(directory));
-  NYALA_RETURN_IF_ERROR(store->ListFiles());
-  return store;
+  // Each start numbers its files from a random 62-bit value, so no counter has to be durable.
+  return OpenPackedStore(runtime, std::move(directory), (runtime.random.GenerateUint64() >> 2) + 1);
+}
+
+absl::StatusOr<std::unique_ptr<ExtentStore>> ExtentStore::OpenForReading(const Runtime& runtime,
+                                                                         std::string directory) {
+  return OpenPackedStore(runtime, std::move(directory), /*first_file_id=*/0);
 }
 
 }  // namespace nyala::storage

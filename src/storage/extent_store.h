@@ -97,9 +97,13 @@ struct SpaceBudget {
 // the store, or an Extent after the executor has stopped, removes no file.
 class ExtentStore {
  public:
-  // Creates `directory` if it is missing. Blocks.
+  // Creates `directory` if it is missing. Blocks, and must be called on the loop.
   static absl::StatusOr<std::unique_ptr<ExtentStore>> Open(const Runtime& runtime,
                                                            std::string directory);
+
+  // Like Open(), but on any thread. The caller must create no writer.
+  static absl::StatusOr<std::unique_ptr<ExtentStore>> OpenForReading(const Runtime& runtime,
+                                                                     std::string directory);
 
   virtual ~ExtentStore() = default;
 

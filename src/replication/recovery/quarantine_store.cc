@@ -21,7 +21,7 @@ namespace {
 // Without FinishRecovery(), the store removes no file.
 absl::StatusOr<std::unique_ptr<storage::ExtentStore>> OpenExtents(const Runtime& runtime,
                                                                   const std::string& path) {
-  return storage::ExtentStore::Open(runtime, path + "/extents");
+  return storage::ExtentStore::OpenForReading(runtime, path + "/extents");
 }
 
 // Fails rather than lose what an earlier read, with `max_unreadable_block_count`, has found.

@@ -63,7 +63,9 @@ void SimulatedExecutor::RunInParallel(uint32_t task_count, uint32_t /*max_thread
   std::iota(indexes.begin(), indexes.end(), 0);
   for (; !indexes.empty(); indexes.pop_back()) {
     std::swap(random_.ChooseElement(indexes), indexes.back());
+    is_on_worker_ = true;
     task(indexes.back());
+    is_on_worker_ = false;
   }
 }
 
@@ -186,7 +188,9 @@ void SimulatedExecutor::RunWork(uint64_t work_id) {
   }
   is_inside_task_ = true;
   const Duration loop_busy_end_time = clock_.SetBusyEndTime(GetSimulationTime() + task_duration_);
+  is_on_worker_ = true;
   entry->second.work();
+  is_on_worker_ = false;
   const Duration end_time = clock_.SetBusyEndTime(loop_busy_end_time);
   is_inside_task_ = false;
   ScheduleNextIteration();

@@ -62,6 +62,7 @@ class SimulatedExecutor final : public Executor {
   bool is_running() const { return is_running_; }
   bool is_paused() const { return is_paused_; }
   bool is_inside_task() const { return is_inside_task_; }
+  bool is_on_worker() const { return is_on_worker_; }
 
  private:
   struct Work {
@@ -90,6 +91,7 @@ class SimulatedExecutor final : public Executor {
   bool is_running_ = false;
   bool is_paused_ = false;
   bool is_inside_task_ = false;
+  bool is_on_worker_ = false;
   bool are_workers_blocked_ = false;
   Duration max_work_delay_ = 2ms;
   Duration task_duration_{0};

@@ -18,7 +18,7 @@ SimulatedNode::SimulatedNode(std::string name, EventQueue& events, SimulatedNetw
       executor_(events, random_, clock_),
       disk_(events, random_),
       host_(network, std::move(name), executor_),
-      runtime_{clock_, executor_, host_, disk_, random_, *this, *this, metrics_, *scheduler_} {
+      runtime_{clock_, executor_, host_, disk_, *this, *this, *this, metrics_, *scheduler_} {
   clock_.SetMonotonicTime(MonotonicTime(random_.GenerateDuration(1h, 1000h)));
   Start();
 }
@@ -72,6 +72,11 @@ void SimulatedNode::SetCapacity(const MachineCapacity& capacity) {
     clock_.SetBusyEndTime(
         std::max(clock_.GetSimulationTime(), disk_queue_.Reserve(events_.now(), byte_count)));
   });
+}
+
+uint64_t SimulatedNode::GenerateUint64() {
+  NYALA_CHECK(!executor_.is_on_worker(), "a worker of node ", name(), " uses Runtime::random");
+  return random_.GenerateUint64();
 }
 
 void SimulatedNode::Terminate(absl::Status reason) {

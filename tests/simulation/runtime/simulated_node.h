@@ -28,7 +28,7 @@ enum class CrashKind {
 //
 // The components of a process are destroyed after Crash() and before Start(). A test does that
 // itself, or hands them to Own().
-class SimulatedNode final : private Process, private Logger {
+class SimulatedNode final : private Process, private Logger, private Random {
  public:
   // Log lines go to stderr. Without a `log_level`, there are none.
   SimulatedNode(std::string name, EventQueue& events, SimulatedNetwork& network, uint64_t seed,
@@ -78,6 +78,8 @@ class SimulatedNode final : private Process, private Logger {
   void SetDiskHanging(bool is_hanging) { executor_.SetWorkersBlocked(is_hanging); }
 
  private:
+  // Aborts on a worker, where the call would race with the loop in a real process.
+  uint64_t GenerateUint64() override;
   void Terminate(absl::Status reason) override;
   void Restart() override;
   void WriteLine(LogLevel level, std::string_view line) override;
