@@ -18,6 +18,8 @@ namespace {
 constexpr size_t kMaxSurveyCallCount = 48;
 constexpr int kMaxSurveyRepetitionCount = 4;
 constexpr Duration kSurveyRepetitionDelay = 200ms;
+// The masters' default liveness timeout, after which they too count a tablet as leaderless.
+constexpr Duration kTransitionTimeout = 2s;
 
 class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
  public:
@@ -64,6 +66,8 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
     return options_.master_timeout + context_.options().attempt_timeout;
   }
 
+  bool IsPaced() const { return std::cmp_greater(cluster_.tservers_size(), kMaxSurveyCallCount); }
+
   void ListTablets(size_t table_index) {
     if (table_index == tables_.size()) return SurveyServers();
     const TableDescription* table = tables_[table_index].get();
@@ -91,11 +95,10 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
       queue_.push_back({&master, status});
     }
     // Where calls are queued, the survey lasts long enough to meet a live server's brief stall.
-    const bool is_paced = std::cmp_greater(cluster_.tservers_size(), kMaxSurveyCallCount);
     for (int index = 0; index < cluster_.tservers_size(); ++index) {
       TabletServerStatus& tserver = health_.status.tservers[index];
       const SurveyCall call{&cluster_.tservers(index).server(), cluster_.mutable_tservers(index),
-                            &tserver, is_paced && tserver.is_live};
+                            &tserver, IsPaced() && tserver.is_live};
       // The wait for a silent server overlaps the other calls.
       tserver.is_live ? queue_.push_back(call) : queue_.push_front(call);
     }
@@ -109,22 +112,25 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
     if (pending_call_count_ == 0 && !RepeatSurvey()) AssessTablets();
   }
 
-  // Queued calls reach a tablet's servers seconds apart, so a leadership that moves in between
-  // looks like a missing leader. The servers of such tablets are asked again, while that clears
-  // some.
+  // The survey is no snapshot, and each leadership transfer or membership change briefly leaves a
+  // tablet without a leader, or with a voter that is behind. The servers of such tablets are asked
+  // again for kTransitionTimeout. Queued calls reach a tablet's servers seconds apart, so there any
+  // unhealthy tablet is also surveyed again, while that clears some.
   bool RepeatSurvey() {
-    if (std::cmp_less_equal(cluster_.tservers_size(), kMaxSurveyCallCount) ||
-        repetition_count_++ == kMaxSurveyRepetitionCount) {
-      return false;
-    }
-    const auto is_unhealthy = [&](const CheckedTablet& tablet) {
-      const TabletHealth health = survey_.AssessTablet(tablet.id, tablet.table->replication_factor);
-      return health.state != TabletHealth::State::kHealthy;
-    };
+    const MonotonicTime now = context_.scheduler().GetTime();
+    if (repeated_tablets_.empty()) transition_deadline_ = now + kTransitionTimeout;
     std::vector<CheckedTablet> unhealthy;
-    std::ranges::copy_if(repeated_tablets_.empty() ? tablets_ : repeated_tablets_,
-                         std::back_inserter(unhealthy), is_unhealthy);
-    if (unhealthy.empty() || unhealthy.size() == repeated_tablets_.size()) return false;
+    bool has_transition = false;
+    for (const CheckedTablet& tablet : repeated_tablets_.empty() ? tablets_ : repeated_tablets_) {
+      const TabletHealth health = survey_.AssessTablet(tablet.id, tablet.table->replication_factor);
+      has_transition |= health.may_be_transient;
+      if (IsPaced() ? health.state != TabletHealth::State::kHealthy : health.may_be_transient) {
+        unhealthy.push_back(tablet);
+      }
+    }
+    const bool is_clearing = IsPaced() && repetition_count_++ < kMaxSurveyRepetitionCount &&
+                             !unhealthy.empty() && unhealthy.size() != repeated_tablets_.size();
+    if (!is_clearing && (!has_transition || now >= transition_deadline_)) return false;
     repeated_tablets_ = std::move(unhealthy);
 
     absl::flat_hash_set<ServerId> server_ids;
@@ -303,6 +309,7 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
   std::vector<CheckedTablet> tablets_;
   std::vector<CheckedTablet> repeated_tablets_;
   int repetition_count_ = 0;
+  MonotonicTime transition_deadline_;
   std::vector<Finding> findings_;
   std::set<TableId> tables_to_list_again_;
   ReplicaSurvey survey_;

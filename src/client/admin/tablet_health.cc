@@ -7,6 +7,12 @@
 #include "absl/strings/str_join.h"
 
 namespace nyala::client {
+namespace {
+
+constexpr std::string_view kLacksReplica = "lacks its replica";
+constexpr std::string_view kIsLagging = "has not caught up with the leader";
+
+}  // namespace
 
 void ReplicaSurvey::AddServer(ServerId server_id, std::string address) {
   servers_[server_id].address = std::move(address);
@@ -72,7 +78,7 @@ std::string_view ReplicaSurvey::FindVoterProblem(const Voter& voter, const Table
   if (server == servers_.end() || !server->second.has_answered) return "does not answer";
   if (!server->second.is_active) return "has not passed its rejoin check";
   const Replica* replica = tablet.FindReplica(voter.server_id);
-  if (replica == nullptr || replica->added_index != voter.added_index) return "lacks its replica";
+  if (replica == nullptr || replica->added_index != voter.added_index) return kLacksReplica;
   return "";
 }
 
@@ -92,7 +98,11 @@ TabletHealth ReplicaSurvey::AssessTablet(TabletId tablet_id, size_t replication_
   const auto index = tablet_indexes_.find(tablet_id);
   const Tablet unreported;
   const Tablet& tablet = index == tablet_indexes_.end() ? unreported : tablets_[index->second];
-  if (!tablet.leader_id) return {State::kUnavailable, "no leader; " + ListSurvivors(tablet)};
+  if (!tablet.leader_id) {
+    return {.state = State::kUnavailable,
+            .reason = "no leader; " + ListSurvivors(tablet),
+            .may_be_transient = 2 * tablet.replicas.size() > replication_factor};
+  }
 
   const uint64_t leader_term = tablet.FindReplica(tablet.leader_id)->term;
   TabletHealth health{.live_voters = {tablet.leader_id}};
@@ -106,10 +116,11 @@ TabletHealth ReplicaSurvey::AssessTablet(TabletId tablet_id, size_t replication_
     if (problem.empty() && voter.server_id != tablet.leader_id) {
       health.live_voters.push_back(voter.server_id);
       if (tablet.FindReplica(voter.server_id)->term != leader_term || voter.is_lagging) {
-        problem = "has not caught up with the leader";
+        problem = kIsLagging;
       }
     }
     if (is_corrupt) problem = "has a corrupt replica";
+    health.may_be_transient |= problem == kLacksReplica || problem == kIsLagging;
     if (!problem.empty()) {
       reasons.push_back(absl::StrCat(GetAddress(voter.server_id), " ", std::string(problem)));
     }

@@ -23,6 +23,8 @@ struct TabletHealth {
   std::string reason;
   // Unless unavailable: the leader, and then the other voters that are live.
   ServerIds live_voters;
+  // Whether an election or a membership change that is in progress could explain the state.
+  bool may_be_transient = false;
 };
 
 // The replicas of all servers that have answered. A tablet takes about 200 bytes.

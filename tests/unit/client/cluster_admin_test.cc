@@ -72,6 +72,19 @@ TEST_F(ClusterCheckTest, PassesUnderWriteLoad) {
   EXPECT_THAT(health.status.tservers, Each(Field(&TabletServerStatus::replica_count, 36)));
 }
 
+TEST_F(ClusterCheckTest, MovesAndLeadershipTransfersAreOnlyRebalancing) {
+  CreateTable(DefineHashTable(300), MakePairs(0, 500));
+  ASSERT_TRUE(client().CheckCluster().is_healthy);
+  client().core().SetServerMode("tserver0:7051", ServerMode::kDraining, 20s, [](const auto&) {});
+  ClusterHealth health;
+  do {
+    health = client().Run<ClusterHealth>(
+        [&](auto on_done) { client().core().CheckCluster({}, on_done); });
+    ASSERT_LE(health.state, HealthState::kRebalancing) << health.problems.at(0);
+  } while (std::ranges::none_of(health.status.tservers,
+                                [](const auto& server) { return server.replica_count == 0; }));
+}
+
 // Has more servers than the check asks at a time.
 class LargeClusterCheckTest : public SimulatedClusterFixture {
  protected:
