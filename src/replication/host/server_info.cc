@@ -47,17 +47,22 @@ proto::ServerInfo ServerInfoCollector::CollectInfo() {
 
 void ServerInfoCollector::SampleReplicas() {
   const ReplicaDependencies& dependencies = replicas_.dependencies();
-  uint32_t lagging_count = 0;
+  const absl::flat_hash_set<LagKey> previous_lags = std::exchange(sampled_lags_, {});
+  lagging_count_ = 0;
   corrupt_tablet_ids_.clear();
   for (const auto& [tablet_id, replica] : replicas_.replicas()) {
     if (replica->GetStateMachine().IsRetired()) continue;
     if (replica->is_corrupt()) corrupt_tablet_ids_.push_back(tablet_id.value());
-    if (HasLaggingVoter(replica->group(), dependencies.liveness)) ++lagging_count;
+    const raft::Group& group = replica->group();
+    if (!HasLaggingVoter(group, dependencies.liveness)) continue;
+    const LagKey key(tablet_id, group.term(), group.applied_configuration().index);
+    sampled_lags_.insert(key);
+    if (previous_lags.contains(key)) ++lagging_count_;
   }
-  lagging_count_ = std::min(lagging_count, std::exchange(sampled_lagging_count_, lagging_count));
-  next_sample_time_ = dependencies.environment.GetTime() +
-                      (lagging_count == 0 && corrupt_tablet_ids_.empty() ? kSampleInterval
-                                                                         : kProblemSampleInterval);
+  next_sample_time_ =
+      dependencies.environment.GetTime() + (sampled_lags_.empty() && corrupt_tablet_ids_.empty()
+                                                ? kSampleInterval
+                                                : kProblemSampleInterval);
 }
 
 }  // namespace nyala::replication
