@@ -317,8 +317,9 @@ def _list_problems(result: dict[str, Any]) -> list[str]:
             problems += [f"{name}: {each}" for each in _describe_violations(step["violations"])]
             if step["error"]:
                 problems.append(f"{name}: {step['error']}")
-            if not step["cluster_check"]["healthy"]:
-                problems.append(f"{name}: the cluster check with checksums failed")
+            if not (health := step["cluster_check"])["healthy"]:
+                findings = "; ".join(health.get("problems", []))
+                problems.append(f"{name}: the cluster check with checksums failed: {findings}")
     return problems
 
 

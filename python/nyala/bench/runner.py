@@ -270,14 +270,17 @@ class Runner:
         return verification | {"cluster_check": self._compare_checksums()}
 
     def _compare_checksums(self) -> dict[str, Any]:
-        """Repeats the check only if a change of witnesses has begun since the healthy verdict."""
+        """Like `nyala cluster check --checksum --wait`, with recovery_timeout. A mismatch is final.
+
+        A move, a change of witnesses or a stall of one server can follow any healthy verdict.
+        """
         deadline = time.monotonic() + self._workload.recovery_timeout
         while True:
-            self._wait_until_healthy()
+            self._wait_until_healthy(deadline)
             health = self._cluster.check_health(checksum=True)
-            problems = health.get("problems", [])
-            is_transient = problems and all("changing its witnesses" in each for each in problems)
-            if not is_transient or time.monotonic() >= deadline:
+            if health["healthy"] or health.get("checksum_mismatch_count"):
+                return health
+            if time.monotonic() >= deadline:
                 return health
 
     def _restart_cluster(self) -> float:
@@ -292,12 +295,11 @@ class Runner:
         start_time = time.monotonic()
         for process in processes:
             self._cluster.spawn_process(process)
-        self._wait_until_healthy()
+        self._wait_until_healthy(time.monotonic() + self._workload.recovery_timeout)
         return time.monotonic() - start_time
 
-    def _wait_until_healthy(self) -> None:
-        """Returns after recovery_timeout in any case; the final check reports the problem."""
-        deadline = time.monotonic() + self._workload.recovery_timeout
+    def _wait_until_healthy(self, deadline: float) -> None:
+        """Returns at `deadline` in any case; the final check reports the problem."""
         while not self._cluster.check_health()["healthy"] and time.monotonic() < deadline:
             time.sleep(0.05)
 
