@@ -142,7 +142,6 @@ def test_rolled_back_and_lagging_servers_wait_for_a_witness(start_cluster, tmp_p
     shutil.copytree(data_directory, tmp_path / "copy")
     cluster.restart("tserver-1")
     table.update([{"id": 1, "count": 2}])
-    time.sleep(2)  # A witness syncs what it has seen within 0.5 s.
     witness_names = ["tserver-0", *(each.name for each in cluster.list_processes("master"))]
     for name in [*witness_names, "tserver-1"]:
         cluster.kill(name)
@@ -171,7 +170,6 @@ def test_tablet_servers_witness_a_rolled_back_master(start_cluster, tmp_path):
     shutil.copytree(data_directory, tmp_path / "copy")
     cluster.restart("master-1")
     client.create_table("second", SIMPLE_SCHEMA, ["id"])
-    time.sleep(2)  # A heartbeat follows within 0.5 s.
     cluster.kill("master-0")
     cluster.kill("master-1")
     shutil.rmtree(data_directory)

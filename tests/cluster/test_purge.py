@@ -2,14 +2,13 @@
 
 import itertools
 import secrets
-import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pyarrow as pa
 import pytest
 
 import nyala
-from support.load import TIMEOUT, wait_until_healthy
+from support.load import TIMEOUT, wait_until, wait_until_healthy
 
 SCHEMA = pa.schema([("key", pa.binary()), ("version", pa.int64()), ("value", pa.binary())])
 ROW_COUNT = 300
@@ -53,14 +52,14 @@ def test_command_erases_values_and_forgets_keys(start_cluster, run_nyala, tmp_pa
         old_values = write_markers(table, keys, 1)
         values = write_markers(table, keys, 2)
         table.delete([{"key": key, "version": 3} for key in keys[:100]])
-        assert len(find_markers(tmp_path, old_values)) >= 3
+        wait_until(lambda: len(find_markers(tmp_path, old_values)) >= 3)
 
         refused = run_nyala("table", "purge", "people", masters=cluster.masters, exit_code=1)
         assert "nothing was changed" in refused.stderr
         arguments = ("table", "purge", "people", "--yes")
         assert "--forget-deleted-keys" in run_nyala(*arguments, masters=cluster.masters).stdout
         assert find_markers(tmp_path, old_values + values[:100]) == []
-        assert len(find_markers(tmp_path, keys[:100])) >= 3
+        wait_until(lambda: len(find_markers(tmp_path, keys[:100])) >= 3)
 
         run_nyala(*arguments, "--forget-deleted-keys", masters=cluster.masters)
         assert find_markers(tmp_path, keys[:100]) == []
@@ -81,8 +80,8 @@ def test_purge_outlasts_a_split_a_restart_and_a_repair(start_cluster, tmp_path):
 
         purge = executor.submit(table.purge, timeout=180)
         table.split_tablet({"key": b"\x80"}, TIMEOUT)
-        time.sleep(6)  # The victim's replicas are repaired, and it keeps its old files.
-        assert not purge.done()
+        wait_until_healthy(client)  # The victim's replicas are repaired. It keeps its old files.
+        assert not wait([purge], timeout=3).done
         cluster.restart(victim)
         purge.result()
         assert find_markers(tmp_path, old_values + values[:100] + keys[:100]) == []

@@ -49,6 +49,12 @@ def count_quarantined_directories(processes):
     return [len(list_quarantined_directories(each.data_directory)) for each in processes]
 
 
+def get_live_server_ids(client):
+    """Returns the IDs of the tablet servers by address."""
+    servers = client.get_cluster_status()["tservers"]
+    return {each["address"]: each["server_id"] for each in servers if each["live"]}
+
+
 def read_counter(process, name):
     """Returns 0 until the process listens."""
     try:
@@ -80,6 +86,8 @@ def test_each_tablet_recovers_from_its_most_recent_replica(
     table = create_filled_table(cluster.connect())
     other_table = create_filled_table(cluster.connect(), "other_rows")
     *damaged, lagging = cluster.list_processes("tserver")
+    client = cluster.connect()
+    initial_ids = set(get_live_server_ids(client).values())
     cluster.kill(lagging.name)
     rows = [{"id": 100, "name": Random(index).randbytes(16).hex(), "count": 0} for index in (0, 1)]
     for each, row in zip([table, other_table], rows, strict=True):
@@ -98,7 +106,9 @@ def test_each_tablet_recovers_from_its_most_recent_replica(
             quarantine_data_directory(process.data_directory)
     restart_processes(cluster, [*damaged, lagging])
     if is_quarantined:
-        time.sleep(3)
+        wait_until(lambda: len(set(get_live_server_ids(client).values()) - initial_ids) == 2)
+        wait_until(lambda: lagging.address in get_live_server_ids(client))
+        wait_until(lambda: client.get_cluster_status()["unavailable_count"] == 8)
         addresses = [each.address for each in damaged]
         run_nyala("cluster", "recover", *addresses, "--yes", masters=cluster.masters)
     else:
@@ -108,13 +118,15 @@ def test_each_tablet_recovers_from_its_most_recent_replica(
     for each, row in zip([table, other_table], rows, strict=True):
         assert list_rows(each) == [*make_rows(0, 100), row, *make_rows(101, 100)]
     wait_until_healthy(cluster.connect())
-    time.sleep(6)  # Without a forced recovery, the directories are removed after 4 s.
-    assert count_quarantined_directories(damaged) == [int(is_quarantined)] * 2
+    time.sleep(6)  # A wrong removal would follow after 4 s, as it does without a forced recovery.
+    wait_until(lambda: count_quarantined_directories(damaged) == [int(is_quarantined)] * 2)
 
 
 def test_server_that_advertises_a_live_address_is_refused(start_cluster, tmp_path):
     cluster = start_cluster(master_count=1, tserver_count=3)
-    create_filled_table(cluster.connect())
+    client = cluster.connect()
+    create_filled_table(client)
+    server_ids = get_live_server_ids(client)
     command = [find_executable("nyalad"), "tserver", "--data-dir", tmp_path / "second"]
     command += ["--listen", "127.0.0.1:0", "--masters", cluster.masters]
     command += ["--advertise", cluster.find_process("tserver-0").address]
@@ -123,7 +135,9 @@ def test_server_that_advertises_a_live_address_is_refused(start_cluster, tmp_pat
         try:
             counter_name = "master_refused_address_claims_total"
             wait_until(lambda: read_metrics(master_address).get(counter_name, 0) >= 10)
-            assert cluster.connect().check_cluster()["healthy"]
+            servers = wait_until_healthy(client)["tservers"]
+            assert {each["address"]: each["server_id"] for each in servers} == server_ids
+            assert len(servers) == 3
         finally:
             process.terminate()
         assert "correct --advertise" in process.stderr.read()
@@ -233,7 +247,6 @@ def test_recovered_catalog_refuses_a_scan_before_the_creation(start_cluster, run
     kill_processes(cluster, masters)
     wipe_two_masters(masters)
     restart_processes(cluster, masters)
-    time.sleep(2)
     run_nyala("master", "recover", "--yes", masters=cluster.masters)
     with pytest.raises(nyala.SnapshotExpired, match="precedes the table's creation"):
         cluster.connect().open_table("rows").scan(timestamp=timestamp).to_arrow()
@@ -279,12 +292,13 @@ def test_drain_fails_while_the_server_has_omitted_replicas(start_cluster, run_ny
     cluster = start_cluster(tserver_count=4)
     back_up_master(cluster, tmp_path)
     table = cluster.connect().create_table("rows", SIMPLE_SCHEMA, ["id"])
-    address = table.list_tablets()[0]["voters"][0]
+    address, *other_addresses = table.list_tablets()[0]["voters"]
     stale_server = cluster.find_process(address)
     cluster.kill(stale_server.name)
     client = cluster.connect()
     client.drop_table("rows")
-    time.sleep(3)  # The other servers delete their replicas.
+    other_servers = [cluster.find_process(each) for each in other_addresses]
+    wait_until(lambda: all(read_counter(each, "replicas_deleted_total") for each in other_servers))
     restart_masters_on_backup(cluster, tmp_path)
     cluster.restart(stale_server.name)
     run_nyala("master", "recover", "--yes", masters=cluster.masters)

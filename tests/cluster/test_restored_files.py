@@ -4,7 +4,6 @@ import re
 import shutil
 import signal
 import subprocess
-import time
 import urllib.error
 import urllib.request
 
@@ -119,7 +118,7 @@ def test_copied_directory_starts_while_a_peer_is_down(start_cluster, tmp_path):
 def test_two_servers_alone_acknowledge_nothing(start_cluster):
     cluster = start_cluster(master_count=1, tserver_count=3)
     table = create_counter(cluster)
-    time.sleep(2)  # A heartbeat brings the last addresses within 0.5 s.
+    wait_for_witnesses(cluster)
     kill_together(cluster, ["master-0", "tserver-0"])
     with pytest.raises((nyala.Unavailable, nyala.OutcomeUnknown)):
         table.update([{"id": 1, "count": 2}], timeout=2)
@@ -131,7 +130,7 @@ def test_operator_starts_a_server_whose_witnesses_are_lost(start_cluster):
     cluster = start_cluster(master_count=1, tserver_count=3)
     create_counter(cluster)
     master = cluster.find_process("master-0")
-    time.sleep(2)  # The master probes new servers within 1 s.
+    wait_for_witnesses(cluster)
     kill_together(cluster, ["tserver-0", "tserver-1", master.name])
     cluster.restart(master.name)
     wait_until(lambda: "--lost-witnesses" in master.log_path.read_text())
@@ -147,12 +146,12 @@ def test_operator_starts_a_server_whose_witnesses_are_lost(start_cluster):
 def test_servers_restart_after_most_of_their_witnesses_were_drained_and_stopped(start_cluster):
     cluster = start_cluster(master_count=1, tserver_count=9)
     client = cluster.connect()
-    time.sleep(2)  # Until every server has five witnesses.
+    wait_for_witnesses(cluster)
     removed_names = [f"tserver-{index}" for index in range(3, 9)]
     for name in removed_names:
         client.set_server_mode(cluster.find_process(name).address, "draining")
     kill_together(cluster, removed_names)
-    time.sleep(8)  # A silent witness is replaced after 3 s.
+    wait_for_witnesses(cluster)
     remaining_names = ["master-0", "tserver-0", "tserver-1", "tserver-2"]
     kill_together(cluster, remaining_names)
     for name in remaining_names:

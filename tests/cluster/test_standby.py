@@ -197,14 +197,15 @@ def test_status_verdict_metrics_and_errors(sites, run_nyala):
     run_command(*create, "events")
     assert "already exists" in run_command(*create, "events", exit_code=1)
     assert "waiting for `nyalad replicator`" in run_command("replication", "status")
-    assert "no complete copy" in run_command("cluster", "check")
+    assert "no complete copy" in run_command("cluster", "check", "--wait", TIMEOUT)
 
     standby.restart("replicator-1")
     wait_for_checkpoint(StandbyAdmin(standby.masters))
     (status,) = json.loads(run_command("replication", "status", "--json"))
     assert (status["state"], status["replicator"]) == ("following", "replicator-1")
-    metrics = read_metrics(standby.find_process("master-0").http_address)
-    assert 0 < metrics['standby_lag_seconds{table_id="1",table="events"}'] < TIMEOUT
+    address = standby.find_process("master-0").http_address
+    metric_name = 'standby_lag_seconds{table_id="1",table="events"}'
+    assert 0 < wait_until(lambda: read_metrics(address).get(metric_name)) < TIMEOUT
     address = standby.find_process("replicator-1").http_address
     assert read_metrics(address)["replicator_rows_sent_total"] == 1
     wait_until(lambda: read_metrics(address)["replicator_tables"] == 1)  # Set with each listing.

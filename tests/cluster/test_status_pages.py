@@ -224,18 +224,18 @@ def test_rebalancing_shows_all_remaining_moves_and_no_outage(start_cluster):
     wait_until_healthy(client)
     address = find_leader_master(cluster).http_address
     cluster.add_tservers(1)
-    states, progress_samples = set(), []
+    verdicts_by_state, progress_samples = {}, []
 
     def record_sample():
         document = read_document(address)
         moved_count = min(server["replica_count"] for server in document["servers"]["items"])
         if 0 < moved_count < 650:
-            states.add(document["health"]["state"])
+            verdicts_by_state[document["health"]["state"]] = document["health"]
             progress_samples.append(document["progress"] or {})
         return 650 <= moved_count < 1000
 
     wait_until(record_sample)
-    assert states == {"rebalancing"}
+    assert list(verdicts_by_state) == ["rebalancing"], str(verdicts_by_state)
     max_remaining_bytes = max(max(each.get("samples", [0])) for each in progress_samples)
     assert max_remaining_bytes > 300 * EMPTY_TABLET_BYTES
     assert all(each.get("remaining_bytes") != 0 for each in progress_samples)
@@ -245,8 +245,10 @@ def test_rebalancing_shows_all_remaining_moves_and_no_outage(start_cluster):
 
 def test_get_counts_once_and_only_for_its_tablet(shared_cluster, client, table_name):
     table = client.create_table(table_name, SIMPLE_SCHEMA, ["id"], hash_buckets=2)
+    initial_count = client.get_metrics()["tserver_requests_total"]
     for _ in range(500):
         table.get({"id": 1})
+    sent_count = client.get_metrics()["tserver_requests_total"] - initial_count  # With hedges.
     address = find_leader_master(shared_cluster).http_address
     document = read_document(address, "/table", id=table.description.table_id)
     rates = [
@@ -260,7 +262,7 @@ def test_get_counts_once_and_only_for_its_tablet(shared_cluster, client, table_n
         for name, value in read_metrics(process.http_address).items()
         if name.startswith("table_requests_total") and f'"{table_name}",method="get"' in name
     )
-    assert 500 <= request_count < 600
+    assert 500 <= request_count <= sent_count
 
 
 def test_table_page_shows_atomic_key_columns(browser, home_url, client, table_name):

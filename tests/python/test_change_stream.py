@@ -131,8 +131,8 @@ def test_interrupted_read_loses_no_batch(table):
         raise KeyboardInterrupt
 
     previous_handler = signal.signal(signal.SIGALRM, interrupt)
-    signal.setitimer(signal.ITIMER_REAL, 0.5)
     with pytest.raises(KeyboardInterrupt):
+        signal.setitimer(signal.ITIMER_REAL, 0.5)
         list(stream)
     signal.signal(signal.SIGALRM, previous_handler)
     timestamp = table.insert([{"id": 1}]).timestamp

@@ -8,6 +8,7 @@ import urllib.request
 from support.load import wait_until
 
 HEALTH_STATES = ["healthy", "warning", "rebalancing", "degraded", "unavailable"]
+MAX_WITNESS_COUNT = 5
 
 
 def fetch_page(address, path):
@@ -28,14 +29,15 @@ def read_metrics(address):
 
 
 def wait_for_witnesses(cluster):
-    """Waits until every server has all others as witnesses, and each of them has answered.
-    `cluster` has at most six servers. Shortly after its initialization a server may have only two
-    witnesses, and then cannot restart without either of them."""
-    processes = cluster.list_processes()
+    """Waits until every running server has all others, or five, as witnesses, and each of them has
+    answered. Shortly after its initialization a server may have only two witnesses, and then cannot
+    restart without either of them."""
+    processes = [each for each in cluster.list_processes() if each.pid is not None]
+    expected_count = min(len(processes) - 1, MAX_WITNESS_COUNT)
 
     def has_all_witnesses(process):
         metrics = read_metrics(process.http_address)
-        return metrics.get("witnesses") == len(processes) - 1 and metrics["silent_witnesses"] == 0
+        return metrics.get("witnesses") == expected_count and metrics["silent_witnesses"] == 0
 
     wait_until(lambda: all(map(has_all_witnesses, processes)))
 
