@@ -70,7 +70,7 @@ endef
 .PHONY: build demo test test-cpp test-python test-sanitized test-packaging lint format \
   test-threads test-fuzz test-history history-dependencies dependencies lint-dependencies \
   python-test-dependencies configure package clean java java-library install-java test-java \
-  lint-java test-known-bugs test-minimum-versions prepare build-threads test-upgrade
+  lint-java test-known-bugs test-minimum-versions prepare build-threads test-upgrade test-docs
 .NOTPARALLEL:
 
 build: configure
@@ -91,6 +91,14 @@ test-cpp: build
 
 test-python: package python-test-dependencies $(VENV)/requirements-test
 	$(VENV)/bin/python -m pytest --numprocesses $(PYTEST_WORKER_COUNT) --dist loadfile
+
+# The tests that run the code blocks of docs/. `test-python` and `test-java` include them.
+test-docs: package java-library $(VENV)/requirements-test
+	$(VENV)/bin/python -m pytest --numprocesses $(PYTEST_WORKER_COUNT) \
+	  tests/python/test_documentation.py tests/python/test_cpp_client.py \
+	  tests/python/test_flight_sql.py::test_manual_example \
+	  tests/cluster/test_security.py::test_commands_of_the_manual
+	$(MAVEN) --fail-at-end '-Dtest=*Test#manualExample*' -Dsurefire.failIfNoSpecifiedTests=false verify
 
 # The tests that use each dependency, with the lowest version of it that pyproject.toml allows.
 test-minimum-versions: package $(VENV)/requirements-test $(MINIMUM_DIRECTORY)/requirements.txt

@@ -68,7 +68,7 @@ def run_nyala(request):
             capture_output=True,
             text=True,
         )
-        assert result.returncode == exit_code, result.stdout + result.stderr
+        assert result.returncode == exit_code, result.stderr + result.stdout
         assert "Traceback" not in result.stderr and "Warning" not in result.stderr, result.stderr
         return result
 
