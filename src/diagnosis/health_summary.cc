@@ -85,6 +85,9 @@ constexpr std::array<KindDescription, kFindingKindCount> kDescriptions = {{
     {"too_few_locations", kWarning,
      "Start a tablet server in a third location, or run `nyala cluster drain ADDRESS --cancel`."},
     {"disk_low", kWarning, kDiskStep},
+    {"delayed_expiry", kWarning,
+     "Correct the servers' clocks. If they are right, run `nyala table alter TABLE "
+     "--roll-retention never`, and set the retention again; that drops the expired ranges."},
     {"certificate_expiring", kWarning, kCertificateStep},
     {"quarantined_data", kWarning,
      "Read the cause in its log, and check the disk. Delete any `discarded-*` directory that "
@@ -349,6 +352,9 @@ HealthSummary AssessCluster(const proto::GetClusterStatusResponse& cluster) {
     summary.AddFinding(kBlockedRepair, "repair waits: " + cluster.repair_blocked_reason());
   }
   for (const std::string& line : cluster.delayed_operations()) summary.AddFinding(kStuckDdl, line);
+  for (const std::string& line : cluster.delayed_expiries()) {
+    summary.AddFinding(kDelayedExpiry, line);
+  }
   for (const proto::ServerStatus& master : cluster.master_statuses()) {
     AssessServer("master", master, cluster.wall_time_seconds(), summary);
   }

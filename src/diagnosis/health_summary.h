@@ -32,6 +32,7 @@ enum class FindingKind : uint8_t {
   kUnreachableServer,
   kTooFewLocations,
   kDiskLow,
+  kDelayedExpiry,
   kCertificateExpiring,
   kQuarantinedData,
   kRetainedData,

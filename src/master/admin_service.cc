@@ -45,6 +45,7 @@ void AdminService::HandleGetClusterStatus(rpc::ServerCallPtr call) {
         // A user's backup or import needs the cluster's ID and size, but these may name any table.
         if (confirmed->user_name()) {
           response.clear_delayed_operations();
+          response.clear_delayed_expiries();
           response.clear_standby_tables();
           response.clear_repair_blocked_reason();
         }
@@ -99,6 +100,9 @@ proto::GetClusterStatusResponse AdminService::DescribeCluster() const {
   }
   for (const auto& [table_id, problem] : range_roller_.problems()) {
     response.add_delayed_operations(problem);
+  }
+  for (const auto& [table_id, message] : range_roller_.delayed_expiries()) {
+    response.add_delayed_expiries(message);
   }
   for (const auto& [master_id, status] : context_.master_statuses) {
     *response.add_master_statuses() = status;

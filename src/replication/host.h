@@ -54,6 +54,10 @@ class Host : public ReplicaRegistry, public BootValidator, public RecoveryServic
   virtual FeatureLevel GetFeatureLevel() const = 0;
   virtual void RaiseFeatureLevel(FeatureLevel level) = 0;
 
+  // Returns the time from which `retention` is counted back: the physical `time`, minus the jumps
+  // of the clocks and this server's downtime within that retention. See ClockGaps.
+  virtual Timestamp SubtractClockGaps(Timestamp time, Duration retention) = 0;
+
   // Records the cluster ID, which never changes. The host accepts no peer before this.
   virtual void JoinCluster(ClusterId cluster_id) = 0;
 

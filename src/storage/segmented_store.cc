@@ -235,7 +235,8 @@ void SegmentedStore::CountScan() {
 }
 
 HistoryRetention::Times SegmentedStore::GetRetentionTimes() const {
-  return {scheduler_.GetServerTimestamp(), last_timestamp_};
+  const Timestamp time = scheduler_.GetServerTimestamp();
+  return {scheduler_.options().subtract_clock_gaps(time, retention_.duration()), last_timestamp_};
 }
 
 Timestamp SegmentedStore::GetOldestPin() const {

@@ -57,6 +57,10 @@ struct StorageOptions {
 
   // Called on the loop. Selects the formats that are written.
   std::function<FeatureLevel()> get_feature_level = [] { return kLatestFeatureLevel; };
+  // Called on the loop. See replication::Host::SubtractClockGaps().
+  std::function<Timestamp(Timestamp, Duration)> subtract_clock_gaps = [](Timestamp time, Duration) {
+    return time;
+  };
 
   // Shared by all memtables. Flushes start when two thirds of it are in use.
   uint64_t memtable_budget_bytes = 1 * kGiB;

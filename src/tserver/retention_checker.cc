@@ -45,8 +45,13 @@ void RetentionChecker::CheckLedTablet(TabletId tablet_id, Timestamp start_time) 
       tablet_id, {}, 0, [this, tablet_id, start_time](Tablet* tablet, LogIndex) {
         confirming_tablet_ids_.erase(tablet_id);
         if (tablet == nullptr) return;
-        tablet->store().ConfirmHistoryRetention(tablet->table().GetHistoryRetention(), start_time);
+        ConfirmRetention(*tablet, tablet->table().GetHistoryRetention(), start_time);
       });
+}
+
+void RetentionChecker::ConfirmRetention(Tablet& tablet, Duration retention, Timestamp start_time) {
+  tablet.store().ConfirmHistoryRetention(retention,
+                                         context_.host->SubtractClockGaps(start_time, retention));
 }
 
 void RetentionChecker::AskLeader(ServerId leader_id, const std::vector<TabletId>& tablet_ids,
@@ -68,12 +73,11 @@ void RetentionChecker::AskLeader(ServerId leader_id, const std::vector<TabletId>
           Tablet* tablet = context_.tablets.FindTablet(tablet_ids[result.tablet_index()]);
           if (tablet == nullptr) continue;
           if (result.history_retention_ms() != 0) {
-            tablet->store().ConfirmHistoryRetention(
-                std::chrono::milliseconds(result.history_retention_ms()), start_time);
+            ConfirmRetention(*tablet, std::chrono::milliseconds(result.history_retention_ms()),
+                             start_time);
           } else if (tablet->replica().GetAppliedEntry().index >= result.fence_entry().index()) {
             // Release 0.3.0 sends no retention, but this replica has applied all alterations.
-            tablet->store().ConfirmHistoryRetention(tablet->table().GetHistoryRetention(),
-                                                    start_time);
+            ConfirmRetention(*tablet, tablet->table().GetHistoryRetention(), start_time);
           }
         }
       });

@@ -22,6 +22,7 @@ class RetentionChecker {
 
  private:
   void CheckLedTablet(TabletId tablet_id, Timestamp start_time);
+  void ConfirmRetention(Tablet& tablet, Duration retention, Timestamp start_time);
   void AskLeader(ServerId leader_id, const std::vector<TabletId>& tablet_ids, Timestamp start_time);
 
   ServerContext& context_;

@@ -59,6 +59,9 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
     context_.tablets.SetServerId(host_->GetServerId());
     storage::StorageOptions storage_options = context_.options.storage;
     storage_options.get_feature_level = [this] { return host_->GetFeatureLevel(); };
+    storage_options.subtract_clock_gaps = [this](Timestamp time, Duration retention) {
+      return host_->SubtractClockGaps(time, retention);
+    };
     context_.storage = storage::StorageEngine::Create(
         runtime, storage_options, host_->GetExtentStore(),
         [this] { return host_->GetHybridClock().GetPhysicalTime(); });

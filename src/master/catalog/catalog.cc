@@ -172,6 +172,12 @@ absl::Status Catalog::ApplyCommand(const proto::CatalogCommand& command, Timesta
     case proto::CatalogCommand::kConfirmDrops:
       ConfirmDrops(command.confirm_drops(), timestamp);
       break;
+    case proto::CatalogCommand::kUpdateExpiryTimes:
+      for (const proto::ExpiryTimes::Table& update : command.update_expiry_times().tables()) {
+        const auto entry = tables_.find(TableId(update.table_id()));
+        if (entry != tables_.end()) entry->second.expiry_time = update.expiry_time();
+      }
+      break;
     case proto::CatalogCommand::kReserveSplits:
       ReserveSplits(command.reserve_splits());
       break;
@@ -254,6 +260,7 @@ void Catalog::BeginOperation(const proto::CatalogCommand::BeginOperation& comman
     return;
   }
 
+  if (command.expiry_time() != 0) table.expiry_time = command.expiry_time();
   Operation& operation = table.operation.emplace();
   operation.set_request_id(command.request_id());
   *operation.mutable_target() = command.target();

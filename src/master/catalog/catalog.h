@@ -96,6 +96,7 @@ struct Table {
   // Continues when `operation`, which then only adds ranges, has ended.
   std::optional<proto::TableOperation> suspended_operation;
   TabletId last_dropped_tablet_id;  // See DropRecorder.
+  int64_t expiry_time = 0;          // The last stored reading of its ExpiryClock, or 0.
 };
 
 // Called while a command is applied or a snapshot is restored.

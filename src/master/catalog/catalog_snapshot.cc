@@ -73,6 +73,7 @@ absl::AnyInvocable<std::string()> Catalog::CreateSnapshotEncoder() const {
       *output.mutable_suspended_operation() = *table.suspended_operation;
     }
     output.set_last_dropped_tablet_id(table.last_dropped_tablet_id.value());
+    output.set_expiry_time(table.expiry_time);
   }
   EncodeSplits(snapshot);
   if (access_policy_.version() != 0) *snapshot.mutable_access_policy() = access_policy_.message();
@@ -163,6 +164,7 @@ absl::Status Catalog::RestoreSnapshot(std::string_view bytes) {
     }
     if (input.has_suspended_operation()) table.suspended_operation = input.suspended_operation();
     table.last_dropped_tablet_id = TabletId(input.last_dropped_tablet_id());
+    table.expiry_time = input.expiry_time();
     if (table.IsVisible()) restored.table_ids_by_name_[table.info.name()] = table_id;
   }
 

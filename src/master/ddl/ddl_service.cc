@@ -76,11 +76,9 @@ DdlEnvironment DdlService::GetEnvironment() const {
 }
 
 void DdlService::RollRanges() {
-  auto operation = range_roller_.PlanNextOperation(GetEnvironment());
-  if (!operation) return;
-  proto::CatalogCommand command;
-  *command.mutable_begin_operation() = *std::move(operation);
-  decision_index_ = context_.ProposeCommand(std::move(command));
+  if (auto command = range_roller_.PlanNextCommand(GetEnvironment())) {
+    decision_index_ = context_.ProposeCommand(*std::move(command));
+  }
 }
 
 void DdlService::RedirectCalls() {

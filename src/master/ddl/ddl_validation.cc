@@ -172,6 +172,15 @@ absl::Status PlanRanges(const DdlEnvironment& environment, uint32_t default_buck
   return CheckTableSize(environment.catalog, environment.view, target);
 }
 
+// Only a table's first retention trusts the wall clocks, so no other alteration adopts a jump.
+void StartExpiryClock(const DdlEnvironment& environment, const proto::TableInfo& current,
+                      BeginOperation& command) {
+  if (current.rolling_ranges().retention_ms() == 0 &&
+      command.target().rolling_ranges().retention_ms() != 0) {
+    command.set_expiry_time(environment.ComputeTime().current);
+  }
+}
+
 absl::Status CheckHistoryRetention(uint64_t retention_ms) {
   if (retention_ms <= kMaxHistoryRetentionMs) return absl::OkStatus();
   return absl::InvalidArgumentError(absl::StrFormat(
@@ -243,6 +252,7 @@ OperationPlan PlanAlteration(const DdlEnvironment& environment, const Table& tab
   if (request.has_auto_split()) target.set_auto_split(request.auto_split());
   if (request.stops_rolling()) target.clear_rolling_ranges();
   if (request.has_rolling_ranges()) *target.mutable_rolling_ranges() = request.rolling_ranges();
+  StartExpiryClock(environment, table.info, command);
   // A promotion does not wait for enough servers. Its due ranges are then added later.
   const bool adds_due_ranges =
       request.has_rolling_ranges() &&
@@ -296,6 +306,7 @@ OperationPlan PlanOperation(const DdlEnvironment& environment,
     *target.mutable_rolling_ranges() = request.rolling_ranges();
     NYALA_ASSIGN_OR_RETURN(const RollingRanges policy, RollingRanges::Create(target));
     NYALA_RETURN_IF_ERROR(policy.DivideUnboundedRange(environment.ComputeTime(), ranges));
+    StartExpiryClock(environment, /*current=*/{}, command);
   }
   NYALA_RETURN_IF_ERROR(PlanRanges(environment, partition_schema.bucket_count(), {},
                                    std::move(ranges), request.has_rolling_ranges(), command));

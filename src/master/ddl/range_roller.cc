@@ -1,8 +1,10 @@
 #include "master/ddl/range_roller.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "absl/strings/str_cat.h"
+#include "absl/strings/str_format.h"
 #include "master/ddl/tablet_alterer.h"
 #include "master/split/split_policy.h"
 
@@ -10,6 +12,15 @@ namespace nyala::master {
 namespace {
 
 constexpr Duration kCheckInterval = 500ms;
+
+bool HasRetention(const Table* table) {
+  return table != nullptr && table->info.rolling_ranges().retention_ms() != 0;
+}
+
+// The next leader's expiry clock lags by up to this.
+Duration GetClockUpdateInterval(const proto::RollingRanges& policy) {
+  return std::clamp<Duration>(std::chrono::milliseconds(policy.interval_ms() / 10), 1s, 1min);
+}
 
 bool HasBlockingTablet(const DdlEnvironment& environment, std::span<const TabletId> tablet_ids) {
   return std::ranges::any_of(tablet_ids, [&](TabletId tablet_id) {
@@ -71,21 +82,90 @@ OperationPlan PlanAddition(const DdlEnvironment& environment, const Table& table
 
 }  // namespace
 
-std::optional<proto::CatalogCommand::BeginOperation> RangeRoller::PlanNextOperation(
+std::optional<proto::CatalogCommand> RangeRoller::PlanNextCommand(
     const DdlEnvironment& environment) {
   if (environment.view.running_time() < next_check_time_) return std::nullopt;
+  const Catalog& catalog = environment.catalog;
   std::erase_if(problems_, [&](const auto& entry) {
-    const Table* table = environment.catalog.FindVisibleTable(entry.first);
+    const Table* table = catalog.FindVisibleTable(entry.first);
     return table == nullptr || !table->info.has_rolling_ranges();
   });
+  const auto lacks_retention = [&](const auto& entry) {
+    return !HasRetention(catalog.FindVisibleTable(entry.first));
+  };
+  std::erase_if(clocks_, lacks_retention);
+  std::erase_if(delayed_expiries_, lacks_retention);
   std::optional<ClusterTime> time;
-  for (const auto& [table_id, table] : environment.catalog.tables()) {
+  for (const auto& [table_id, table] : catalog.tables()) {
     if (!table.info.has_rolling_ranges()) continue;
-    if (!time) time = environment.ComputeTime();
-    if (auto operation = PlanTable(environment, table, *time)) return operation;
+    if (!time) {
+      time = environment.ComputeTime();
+      if (AdvanceClocks(catalog, *time)) return PlanClockUpdate();
+    }
+    if (auto operation = PlanTable(environment, table, *time)) {
+      proto::CatalogCommand command;
+      *command.mutable_begin_operation() = *std::move(operation);
+      return command;
+    }
   }
+  has_started_clocks_ = true;
   next_check_time_ = environment.view.running_time() + kCheckInterval;
   return std::nullopt;
+}
+
+bool RangeRoller::AdvanceClocks(const Catalog& catalog, ClusterTime time) {
+  const MonotonicTime now = runtime_.clock.GetMonotonicTime();
+  const bool can_store_times = catalog.feature_level() >= kRelease06FeatureLevel;
+  // Below that level, the previous leaders have left each time as it was at the policy's start.
+  const bool are_times_current = std::exchange(has_started_clocks_, true) || can_store_times;
+  bool is_update_due = false;
+  for (const auto& [table_id, table] : catalog.tables()) {
+    if (!table.IsVisible() || !HasRetention(&table)) continue;
+    auto entry = clocks_.find(table_id);
+    if (entry == clocks_.end() || entry->second.stored_time != table.expiry_time) {
+      const bool is_stored = are_times_current && table.expiry_time != 0;
+      const ExpiryClock clock(is_stored ? table.expiry_time : time.current, now);
+      entry = clocks_.insert_or_assign(table_id, TableClock{clock, table.expiry_time}).first;
+    }
+    auto& [clock, stored_time] = entry->second;
+    clock.Advance(time.reached, now);
+    is_update_due |=
+        clock.time() - stored_time >= GetClockUpdateInterval(table.info.rolling_ranges()) / 1us;
+  }
+  return can_store_times && is_update_due;
+}
+
+proto::CatalogCommand RangeRoller::PlanClockUpdate() {
+  proto::CatalogCommand command;
+  for (auto& [table_id, entry] : clocks_) {
+    proto::ExpiryTimes::Table& update = *command.mutable_update_expiry_times()->add_tables();
+    entry.stored_time = entry.clock.time();
+    update.set_table_id(table_id.value());
+    update.set_expiry_time(entry.stored_time);
+  }
+  return command;
+}
+
+std::optional<proto::KeyRange> RangeRoller::FindExpiredRanges(const RollingRanges& policy,
+                                                              const proto::TableInfo& info,
+                                                              ClusterTime time) {
+  const TableId table_id(info.table_id());
+  const auto entry = clocks_.find(table_id);
+  if (entry == clocks_.end()) return std::nullopt;
+  const ExpiryClock& clock = entry->second.clock;
+  if (!clock.HasPermanentLag(time.reached)) {
+    delayed_expiries_.erase(table_id);
+  } else if (delayed_expiries_.contains(table_id) || policy.FindExpiredRanges(info, time)) {
+    const std::string message = absl::StrFormat(
+        "the ranges of table '%s' expire %.1f hours late, because the clocks have jumped ahead or "
+        "the masters were down",
+        info.name(), std::chrono::microseconds(time.reached - clock.time()) / 1.0h);
+    if (delayed_expiries_.insert_or_assign(table_id, message).second) {
+      runtime_.logger.LogWarning("%s", message);
+    }
+  }
+  time.reached = std::min(time.reached, clock.time());
+  return policy.FindExpiredRanges(info, time);
 }
 
 // Additions and drops are separate operations, so that a full cluster still drops expired ranges.
@@ -109,7 +189,7 @@ std::optional<proto::CatalogCommand::BeginOperation> RangeRoller::PlanTable(
     RecordProblem(info, plan.status());
   }
 
-  const std::optional<proto::KeyRange> expired = policy->FindExpiredRanges(info, time);
+  const std::optional<proto::KeyRange> expired = FindExpiredRanges(*policy, info, time);
   if (!expired || table.operation) return std::nullopt;
   request.clear_add_ranges();
   // The drop of an unavailable range would block the later ones, and all other DDL of the table.

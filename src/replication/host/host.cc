@@ -109,6 +109,10 @@ class AssembledHost final : public Host {
   FeatureLevel GetFeatureLevel() const override { return server_state_.GetFeatureLevel(); }
   void RaiseFeatureLevel(FeatureLevel level) override { server_state_.RaiseFeatureLevel(level); }
 
+  Timestamp SubtractClockGaps(Timestamp time, Duration retention) override {
+    return server_state_.SubtractClockGaps(time, retention);
+  }
+
   void JoinCluster(ClusterId cluster_id) override {
     if (GetClusterId() == cluster_id) return;
     NYALA_CHECK(!GetClusterId(), "the server already belongs to another cluster");

@@ -155,6 +155,7 @@ absl::Status LogReplay::AddServerRecord(ByteReader& reader) {
     missing_term_starts_.erase({TabletId(start.tablet_id()), Term(start.term())});
   }
   server_.child_tombstones.MergeRecord(record);
+  if (record.has_clock_gaps()) server_.clock_gaps = record.clock_gaps();
   if (record.has_summary()) server_.summary = std::move(*record.mutable_summary());
   server_.clock_bound = std::max(server_.clock_bound, record.clock_bound());
   server_.clock = std::max(server_.clock, record.clock_bound());

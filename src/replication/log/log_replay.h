@@ -39,6 +39,7 @@ struct RecoveredServer {
   absl::btree_map<uint64_t, CommonStateRef> common_states;
   VotingStateMap damaged_replicas;
   ChildTombstones child_tombstones;
+  std::optional<proto::ClockGapList> clock_gaps;
   std::optional<proto::LogSummary> summary;  // The last one.
 };
 

@@ -11,6 +11,15 @@ namespace {
 // A restart moves the clock to its bound, so the bound stays near. It is extended when half used,
 // so that a steady series of fences never waits for a sync.
 constexpr Timestamp kClockBoundLead = Duration(1s).count();
+// After a restart, history expires later by the downtime and by up to this.
+constexpr Duration kClockGapsLogDelay = 10min;
+
+// Release 0.5.0 stores no list, and a rebuilt log may lack it.
+proto::ClockGapList GetClockGapList(const RecoveredServer& recovered) {
+  proto::ClockGapList list;
+  list.set_last_time(recovered.clock);
+  return recovered.clock_gaps.value_or(list);
+}
 
 }  // namespace
 
@@ -23,7 +32,9 @@ ServerState::ServerState(HostEnvironment& environment, SharedLog& log, Recovered
       synced_clock_bound_(recovered.clock_bound),
       addresses_(std::move(recovered.addresses)),
       damaged_replicas_(std::move(recovered.damaged_replicas)),
-      child_tombstones_(std::move(recovered.child_tombstones)) {
+      child_tombstones_(std::move(recovered.child_tombstones)),
+      clock_gaps_(GetClockGapList(recovered)),
+      clock_gaps_timer_(environment.runtime.executor) {
   Random& random = environment.runtime.random;
   if (recovered.identity) {
     identity_ = *std::move(recovered.identity);
@@ -104,6 +115,7 @@ void ServerState::AppendFullRecord() {
   }
   for (const auto& [tablet_id, state] : damaged_replicas_) *record.add_damaged_replicas() = state;
   child_tombstones_.AddToRecord(record);
+  if (!is_master()) *record.mutable_clock_gaps() = clock_gaps_.list();
   record.set_shared_state(environment_.delegate->EncodeSharedState());
   log_.AppendServerRecord(record);
   common_states_.AppendAllStates();
@@ -126,6 +138,19 @@ bool ServerState::StoreFence(Timestamp fence) {
     log_.RunAfterSync([this, bound = appended_clock_bound_] { synced_clock_bound_ = bound; });
   }
   return fence <= synced_clock_bound_;
+}
+
+Timestamp ServerState::SubtractClockGaps(Timestamp time, Duration retention) {
+  const MonotonicTime now = environment_.GetTime();
+  clock_gaps_.RecordReading(environment_.hybrid_clock.GetPhysicalTime(), now);
+  if (!clock_gaps_timer_.is_pending()) {
+    clock_gaps_timer_.Start(now + kClockGapsLogDelay, [this] {
+      proto::HostRecord record;
+      *record.mutable_clock_gaps() = clock_gaps_.list();
+      log_.AppendServerRecord(record);
+    });
+  }
+  return clock_gaps_.SubtractGaps(time, retention);
 }
 
 const std::string& ServerState::GetAddress(ServerId server_id) const {

@@ -11,6 +11,7 @@
 #include "base/release.h"
 #include "proto/replica_storage.pb.h"
 #include "replication/host_environment.h"
+#include "replication/log/clock_gaps.h"
 #include "replication/log/common_state_store.h"
 #include "replication/log/log_replay.h"
 #include "replication/log/shared_log.h"
@@ -70,6 +71,9 @@ class ServerState {
   // See raft::Environment::StoreFence().
   bool StoreFence(Timestamp fence);
 
+  // See Host::SubtractClockGaps().
+  Timestamp SubtractClockGaps(Timestamp time, Duration retention);
+
   // Empty if unknown.
   const std::string& GetAddress(ServerId server_id) const;
   proto::ServerAddress EncodeAddress(ServerId server_id) const;
@@ -103,6 +107,8 @@ class ServerState {
   VotingStateMap damaged_replicas_;
   ChildTombstones child_tombstones_;
   absl::btree_set<ServerId> peer_ids_;
+  ClockGaps clock_gaps_;
+  Timer clock_gaps_timer_;
 };
 
 }  // namespace nyala::replication

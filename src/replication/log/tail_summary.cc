@@ -116,7 +116,7 @@ void TailSummaryBuilder::AddDeletion(wal::LogOffset offset, TabletId tablet_id) 
 }
 
 void TailSummaryBuilder::AddServerRecord(wal::LogOffset offset, const proto::HostRecord& record) {
-  if (record.has_term_start()) return;
+  if (record.has_term_start() || (record.has_clock_gaps() && !record.has_identity())) return;
   if (record.clock_bound() != 0 && !record.has_identity()) {
     summary_.clock_bound = record.clock_bound();
     return;

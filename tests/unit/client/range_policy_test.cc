@@ -148,6 +148,91 @@ TEST_F(RollingRangesTest, SlowMasterClocksDelayOnlyTheDrops) {
   EXPECT_GT(ReadBounds().second, GetTrueTime() + kInterval / 1us);
 }
 
+class ClockJumpTest : public RollingRangesTest {
+ protected:
+  void SetAllSkews(Duration skew) {
+    for (const auto& node : world().nodes()) node->clock().SetWallSkew(skew);
+  }
+
+  void RestartServers(Duration downtime = 0s) {
+    std::vector<std::string> names = master_addresses();
+    names.insert(names.end(), {"tserver0", "tserver1", "tserver2"});
+    for (const std::string& name : names) GetNode(name).Crash(simulation::CrashKind::kPowerLoss);
+    world().RunFor(downtime);
+    for (const std::string& name : names) GetNode(name).Start();
+  }
+
+  // The lowest range is the one that has expired last.
+  Duration GetExpiryDelay() { return (GetTrueTime() - ReadLowestBound()) * 1us - kRetention; }
+
+  int64_t ReadLowestBound() {
+    EXPECT_THAT(client().OpenTable(), IsOk());
+    const TableDescriptionRef table = client().table().GetDescription();
+    return std::get<int64_t>(
+        table->partition_schema.DecodeRangeBound(*table->schema, table->ranges.at(0).lower)->at(0));
+  }
+
+  std::vector<std::string> ListFindingKinds() {
+    const auto health = client().Run<ClusterHealth>(
+        [&](auto on_done) { client().core().CheckCluster({}, on_done); });
+    std::vector<std::string> kinds;
+    for (const HealthFinding& finding : health.findings) kinds.push_back(finding.kind);
+    return kinds;
+  }
+};
+
+TEST_F(ClockJumpTest, JumpOfAllClocksDropsNoRangeEarlyAndStopsNoExpiry) {
+  CreateRollingTable();
+  SetAllSkews(60 * 24h);
+  for (int count = 0; count < 12; ++count) {
+    world().RunFor(5s);
+    ASSERT_GE(GetExpiryDelay(), 0s);
+    ASSERT_LT(GetExpiryDelay(), kInterval + 3s);
+    if (count == 3) SetAllSkews(0s);
+  }
+}
+
+TEST_F(ClockJumpTest, RestartsAndAlterationsAdoptNoJump) {
+  CreateRollingTable();
+  SetAllSkews(60 * 24h);
+  for (int count = 0; count < 3; ++count) {
+    RestartServers();
+    world().RunFor(8s);
+    ASSERT_THAT(client().AlterTable({.rolling_ranges = {{kInterval, kRetention + count * 1s}}}),
+                IsOk());
+    world().RunFor(2s);
+    ASSERT_GE(GetExpiryDelay(), 0s);
+  }
+}
+
+TEST_F(ClockJumpTest, SmallJumpIsAdoptedAtAnEighthOfTheElapsedTime) {
+  CreateRollingTable();
+  SetAllSkews(10min);
+  world().RunFor(16s);
+  EXPECT_GE(GetExpiryDelay(), -2s);
+}
+
+TEST_F(ClockJumpTest, ExpiryCatchesUpAfterAShortDowntime) {
+  CreateRollingTable();
+  RestartServers(20s);
+  world().RunFor(4min);
+  ExpectCurrentRanges();
+}
+
+TEST_F(ClockJumpTest, LongDowntimeIsReportedUntilTheRetentionIsSetAgain) {
+  CreateRollingTable();
+  const int64_t lowest_bound = ReadLowestBound();
+  RestartServers(2h);
+  world().RunFor(8s);
+  EXPECT_LE(ReadLowestBound(), lowest_bound + kInterval / 1us);
+  EXPECT_THAT(ListFindingKinds(), testing::Contains("delayed_expiry"));
+  ASSERT_THAT(client().AlterTable({.rolling_ranges = {{kInterval}}}), IsOk());
+  ASSERT_THAT(client().AlterTable({.rolling_ranges = {{kInterval, kRetention}}}), IsOk());
+  world().RunFor(3s);
+  EXPECT_LT(GetExpiryDelay(), kInterval + 3s);
+  EXPECT_THAT(ListFindingKinds(), testing::Not(testing::Contains("delayed_expiry")));
+}
+
 using BucketCountTest = SimulatedClusterFixture;
 
 TEST_F(BucketCountTest, StaleClientsFindARangeWithAnotherCount) {

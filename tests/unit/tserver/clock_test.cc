@@ -29,6 +29,25 @@ TEST_F(TabletClockTest, BootWithAFastClockDiscardsNoHistory) {
   EXPECT_EQ(scan.counts, (CountsById{{1, 1}}));
 }
 
+TEST_F(TabletClockTest, JumpOfAllClocksDiscardsNoHistoryAlsoAcrossRestarts) {
+  StartCluster();
+  WaitForLeader();
+  const Timestamp timestamp = WriteRows(EncodeRow(Operation::kInsert, 1, 1)).timestamp();
+  WriteRows(EncodeRow(Operation::kUpdate, 1, 2));
+  for (simulation::SimulatedNode* node : nodes_) node->clock().SetWallSkew(48h);
+  for (int boot_index = 0; boot_index < 3; ++boot_index) {
+    world_.RunFor(10s);
+    WaitForLeader();
+    WriteRows(EncodeRow(Operation::kUpdate, 1, 3 + boot_index));
+    CheckpointAllReplicas();
+    const ScanResult scan = ScanRows(timestamp);
+    ASSERT_EQ(scan.error, TabletError::UNSPECIFIED) << boot_index;
+    EXPECT_EQ(scan.counts, (CountsById{{1, 1}}));
+    for (simulation::SimulatedNode* node : nodes_) node->Crash(CrashKind::kKill);
+    for (simulation::SimulatedNode* node : nodes_) node->Start();
+  }
+}
+
 // A scan is planned from this timestamp, also before the new leader has applied another entry.
 TEST_F(TabletClockTest, AppliedTimestampFollowsACopyInPlace) {
   options_.host.log_file_bytes = 4 * kKiB;

@@ -1,0 +1,16 @@
+# A clock that was wrong for 5 s dropped every rolling range
+
+Found by a review of the documents, and shown on real servers by an independent model tester (`clock_jump_drops_rolling_ranges`).
+
+**Symptom.** The clock of a cluster's only machine, or of two of three, was 60 days fast for 5 s. A table with a retention of 30 days
+lost all 20 of its rows. History expired in the same way.
+
+**Cause.** `ComputeClusterTime` and `HybridClock::GetPhysicalTime` used only the present wall clocks.
+
+**Fix.** `ExpiryClock` for ranges, and `ClockGaps` for history; see [the decision](../decisions/expiry-clocks.md).
+
+**Tests.** `ClockJumpTest.*`, `ClockGapsTest.*`, `TabletClockTest.JumpOfAllClocksDiscardsNoHistoryAlsoAcrossRestarts`.
+
+**Cost.** Downtime delays the expiry. After over an hour without a leader master, ranges stay late until an operator sets the retention
+again. A restarted or new tablet server keeps history for up to twice the retention. The catalog has one more command, from feature
+level 5, and a tablet server's log one more record, which release 0.5.0 ignores.
