@@ -51,8 +51,15 @@ std::optional<Duration> ImportDuration(nb::handle duration) {
     RaiseIfError(absl::InvalidArgumentError(
         absl::StrCat(nb::repr(duration).c_str(), " is not a timedelta")));
   }
-  return std::chrono::round<std::chrono::microseconds>(
-      ConvertSeconds(nb::cast<double>(duration.attr("total_seconds")())));
+  // Unlike a timeout, a retention must not be shortened.
+  const std::chrono::duration<double> seconds(nb::cast<double>(duration.attr("total_seconds")()));
+  constexpr auto kMaxDuration = std::chrono::floor<std::chrono::milliseconds>(Duration::max());
+  if (!(seconds >= 0s && seconds <= kMaxDuration)) {
+    RaiseIfError(absl::InvalidArgumentError(absl::StrCat(
+        "a duration must be 0 or more, and at most ", kMaxDuration / 24h, " days, not ",
+        nb::repr(duration).c_str(), "; a rolling retention of None (`never`) keeps all ranges")));
+  }
+  return std::chrono::round<std::chrono::microseconds>(seconds);
 }
 
 std::optional<RollingRanges> ImportRollingRanges(nb::handle policy) {

@@ -14,6 +14,13 @@ absl::StatusOr<uint32_t> ImportCount(const char* name, int64_t count, uint32_t d
   return count == 0 ? default_count : static_cast<uint32_t>(count);
 }
 
+// Unlike a timeout, a retention must not be shortened.
+absl::StatusOr<Duration> ImportExactDuration(const char* name, int64_t milliseconds) {
+  if (milliseconds <= Duration::max() / 1ms) return ImportDuration(milliseconds);
+  return absl::InvalidArgumentError(
+      absl::StrCat(name, " is ", milliseconds, ", but must be at most ", Duration::max() / 1ms));
+}
+
 absl::StatusOr<std::vector<Range>> ImportRanges(const NyalaRange* const* ranges,
                                                 const std::vector<Column>& range_columns) {
   std::vector<Range> result;
@@ -51,13 +58,21 @@ absl::Status ImportPolicies(const NyalaTableSettings& settings, Target& target) 
                            ImportCount("hash_bucket_count", settings.hash_bucket_count));
   }
   if (settings.history_retention_ms != 0) {
-    target.history_retention = ImportDuration(settings.history_retention_ms);
+    NYALA_ASSIGN_OR_RETURN(
+        target.history_retention,
+        ImportExactDuration("history_retention_ms", settings.history_retention_ms));
   }
   if (settings.auto_split != 0) target.auto_split = settings.auto_split > 0;
   if (const NyalaRollingRanges* input = settings.rolling_ranges) {
     RollingRanges& policy = target.rolling_ranges.emplace();
-    if (input->interval_ms != 0) policy.interval = ImportDuration(input->interval_ms);
-    if (input->retention_ms != 0) policy.retention = ImportDuration(input->retention_ms);
+    if (input->interval_ms != 0) {
+      NYALA_ASSIGN_OR_RETURN(policy.interval,
+                             ImportExactDuration("interval_ms", input->interval_ms));
+    }
+    if (input->retention_ms != 0) {
+      NYALA_ASSIGN_OR_RETURN(policy.retention,
+                             ImportExactDuration("retention_ms", input->retention_ms));
+    }
     NYALA_ASSIGN_OR_RETURN(policy.ahead_count,
                            ImportCount("ahead_count", input->ahead_count, policy.ahead_count));
   }

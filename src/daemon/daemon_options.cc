@@ -15,8 +15,10 @@
 #include <CLI/CLI.hpp>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
+#include "absl/strings/str_replace.h"
 #include "absl/strings/str_split.h"
 #include "absl/time/time.h"
 #include "base/check.h"
@@ -553,6 +555,10 @@ absl::StatusOr<uint64_t> ParseByteSize(const std::string& text) {
 }
 
 absl::StatusOr<Duration> ParseDuration(const std::string& text) {
+  if (absl::StrContains(absl::StrReplaceAll(text, {{"MS", ""}, {"Ms", ""}}), 'M')) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("\"%s\" has the unit M, which may mean months; write m for minutes", text));
+  }
   absl::Duration duration;
   if (!absl::ParseDuration(absl::AsciiStrToLower(text), &duration) ||
       duration < absl::Milliseconds(1) || duration > absl::Hours(24 * 365)) {

@@ -4,6 +4,7 @@ import json
 import time
 from datetime import UTC, date, datetime, timedelta
 
+import click
 import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
@@ -11,6 +12,7 @@ import pytest
 import nyala
 from nyala.backup import Archive, create_backup, plan_backup, restore_backup
 from nyala.backup.archive import PLAN_NAME
+from nyala.cli.table_policies import format_duration, parse_duration
 from support.tables import SIMPLE_SCHEMA, list_rows
 
 SECOND, DAY = timedelta(seconds=1), timedelta(days=1)
@@ -78,6 +80,8 @@ def test_new_table_of_dates_covers_its_retention(client, table_name):
         ((DAY, 0 * DAY), {}, "retention must be at least"),
         ((DAY, None, 0), {}, "at least 1 ahead"),
         ((DAY, None, -1), {}, "ahead_count"),
+        ((3000 * DAY, 200_000 * DAY), {}, "at most 106751 days"),
+        ((DAY,), {"history_retention": 40_000 * DAY}, "history_retention_ms"),
         ((SECOND, DAY), {}, "fewer than 10000"),
         ((DAY,), {"time_type": pa.date32(), "range_bounds": (date.min, None)}, "intervals ago"),
     ],
@@ -144,13 +148,33 @@ def test_commands_set_describe_and_restore_a_policy(client, run_nyala, table_nam
     assert "every 1d, 5 ahead, dropped after 7d" in text
     assert ") in 2 buckets" in text and "History: 48 hours" in text
 
+    run_nyala(*alter, "--roll-retention=8d", "--yes")  # No range expires soon, even at midnight.
     run_nyala("backup", "create", tmp_path, "--table", table_name)
-    for suffix, options, retention in [("a", [], 7 * DAY), ("b", ["--keep-expired"], None)]:
+    for suffix, options, retention in [("a", [], 8 * DAY), ("b", ["--keep-expired"], None)]:
         new_name = table_name + suffix
         run_nyala("backup", "restore", tmp_path, f"--table={table_name}={new_name}", *options)
         policy = client.open_table(new_name).description.rolling_ranges
         assert policy == nyala.RollingRanges(DAY, retention, 5)
     assert not json.loads(run_nyala(*alter, "--stop-rolling", "--json").stdout)["rolling_ranges"]
+
+
+@pytest.mark.parametrize("option", ["--roll-interval", "--roll-retention"])
+@pytest.mark.parametrize("text", ["3M", "3m", "3 M", "1.095d"])
+def test_ambiguous_duration_is_refused(text, option):
+    with pytest.raises(click.BadParameter, match=" may "):
+        parse_duration(text, option)
+
+
+@pytest.mark.parametrize("text", ["3min", "36h", "99999d", "1234567s", "1.5s"])
+def test_duration_is_printed_as_it_is_parsed(text):
+    assert format_duration(parse_duration(text, "--roll-retention")) == text
+
+
+def test_retention_of_over_100_years_is_stored_exactly(client, table_name):
+    policy = nyala.RollingRanges(30 * DAY, 99_999 * DAY)
+    table = create_events(client, table_name, pa.date32(), ranges=[(date.min, date.today())])
+    table.alter(rolling_ranges=policy)
+    assert table.description.rolling_ranges == policy
 
 
 def test_cluster_check_reports_ranges_that_cannot_be_added(start_cluster):

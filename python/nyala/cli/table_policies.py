@@ -13,6 +13,7 @@ from nyala.description import RollingRanges
 
 NEVER = "never"
 UNITS = {"w": "weeks", "d": "days", "h": "hours", "m": "minutes", "s": "seconds"}
+UNITS_HINT = "the units are s, min, h, d and w, so write 90d for three months"
 
 
 def parse_duration(text: str, option: str) -> timedelta:
@@ -20,17 +21,26 @@ def parse_duration(text: str, option: str) -> timedelta:
     unit = UNITS.get(match[2][0], "") if match else ""
     if not match or not unit.startswith(match[2]):
         raise click.BadParameter(
-            f"{text!r} is not a duration such as 12h or 30d", param_hint=option
+            f"{text!r} is not a duration such as 12h or 30d; {UNITS_HINT}", param_hint=option
+        )
+    if match[2] == "m":
+        raise click.BadParameter(
+            f"{text!r} may mean minutes or months; {UNITS_HINT}", param_hint=option
+        )
+    if re.fullmatch(r"[1-9]\d{0,2}\.\d{3}", match[1]):
+        raise click.BadParameter(
+            f"the point in {text!r} may separate thousands; omit it, or use a smaller unit",
+            param_hint=option,
         )
     return timedelta(**{unit: float(match[1])})
 
 
 def format_duration(duration: timedelta) -> str:
-    for suffix in "dhm":
-        count, remainder = divmod(duration, timedelta(**{UNITS[suffix]: 1}))
+    for suffix in ("d", "h", "min", "s"):
+        count, remainder = divmod(duration, timedelta(**{UNITS[suffix[0]]: 1}))
         if not remainder:
             return f"{count}{suffix}"
-    return f"{duration.total_seconds():g}s"
+    return f"{duration.total_seconds()}s"
 
 
 def _parse_hours(
@@ -64,7 +74,8 @@ def rolling_options(command: Callable[..., None]) -> Callable[..., None]:
         click.option(
             "--roll-retention",
             metavar="DURATION",
-            help=f"Drop each range this long after its upper bound, such as 30d, or `{NEVER}`.",
+            help=f"Drop each range this long after its upper bound, such as 30d, or `{NEVER}`. "
+            "The units are s, min, h, d and w.",
         ),
         click.option(
             "--roll-ahead", type=click.IntRange(1), help="The number of future ranges; 3 at first."

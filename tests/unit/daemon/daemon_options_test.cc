@@ -37,7 +37,8 @@ TEST(DaemonOptionsTest, ParsesDurations) {
   EXPECT_EQ(*ParseDuration("30s"), 30s);
   EXPECT_EQ(*ParseDuration("1m30s"), 90s);
   EXPECT_EQ(*ParseDuration("0.5S"), 500ms);
-  for (const char* text : {"", "30", "0s", "-1s", "inf", "soon"}) {
+  EXPECT_EQ(*ParseDuration("20MS"), 20ms);
+  for (const char* text : {"", "30", "0s", "-1s", "inf", "soon", "1M", "1M30S"}) {
     EXPECT_FALSE(ParseDuration(text).ok()) << text;
   }
 }
