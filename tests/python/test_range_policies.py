@@ -187,9 +187,10 @@ def test_cluster_check_reports_ranges_that_cannot_be_added(start_cluster):
             time.sleep(0.1)
 
 
+@pytest.mark.parametrize("keep_expired", [False, True])
 @pytest.mark.parametrize("time_type", [INSTANT, pa.timestamp("us"), pa.date32()], ids=str)
 def test_restore_of_an_old_backup_adds_one_range_for_the_gap(
-    client, table_name, tmp_path, time_type
+    client, table_name, tmp_path, time_type, keep_expired
 ):
     start = pa.scalar(datetime(2001, 1, 1)).cast(time_type).as_py()
     table = create_events(client, table_name, time_type, ranges=[(start, start + DAY)])
@@ -202,8 +203,17 @@ def test_restore_of_an_old_backup_adds_one_range_for_the_gap(
     archive.write_record(plan.number, PLAN_NAME, plan)
     create_backup(client, archive)
     new_name = f"{table_name}_restored"
-    restore_backup(client, archive, new_names={table_name: new_name}, keep_expired=True)
+    notices = []
+    restore_backup(
+        client,
+        archive,
+        new_names={table_name: new_name},
+        keep_expired=keep_expired,
+        report_notice=notices.append,
+    )
     restored = client.open_table(new_name)
+    assert restored.description.rolling_ranges == nyala.RollingRanges(DAY, None, 2)
+    assert ["without their retention" in each for each in notices] == [True] * (not keep_expired)
     assert list_rows(restored) == list_rows(table)
     ranges = restored.description.ranges
     assert 5 <= len(ranges) <= 6

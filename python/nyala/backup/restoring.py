@@ -6,7 +6,8 @@ import functools
 import hashlib
 import os
 import re
-from collections.abc import Mapping
+import warnings
+from collections.abc import Callable, Mapping
 from datetime import UTC, date, datetime
 
 import pyarrow as pa
@@ -25,7 +26,11 @@ from nyala.backup.split_keys import restore_splits
 from nyala.client import Client
 from nyala.description import Range, RollingRanges
 from nyala.errors import AlreadyExists, Error, InvalidArgument, NotFound, RowErrors
-from nyala.files.definitions import create_table_from_definition, import_rolling_ranges
+from nyala.files.definitions import (
+    create_table_from_definition,
+    import_rolling_ranges,
+    suspend_expiry,
+)
 from nyala.table import Table
 
 # Leaves space for the rest of a staging name, even with four bytes per character.
@@ -55,10 +60,12 @@ def restore_backup(
     shard: Shard | None = None,
     job_count: int = DEFAULT_JOB_COUNT,
     keep_expired: bool = False,
+    report_notice: Callable[[str], None] = warnings.warn,
 ) -> Backup:
     """Restores the tables that `new_names` maps (default: all), or continues to.
 
-    With `shard`, only loads that share. With `keep_expired`, rolling ranges lose their retention.
+    With `shard`, only loads that share. Rolling ranges lose their retention with `keep_expired`,
+    and also, with a call to `report_notice`, if it would drop a restored range at once.
     Returns the backup with only those tables.
     """
     backup = _read_manifest(archive, number or _find_unfinished_number(client, archive, new_names))
@@ -86,11 +93,17 @@ def restore_backup(
             _load_table(client, readers[name], staging_name, progress, shard, job_count)
     if shard is None:
         for name, staging_name in staging_names.items():
-            policy = import_rolling_ranges(backup.tables[name].definition)
-            if policy and keep_expired:
-                policy = dataclasses.replace(policy, retention=None)
             loaded_name = _get_loaded_name(staging_name)
             table = client.open_table(loaded_name)
+            definition = backup.tables[name].definition
+            policy = import_rolling_ranges(definition)
+            notices: list[str] = []
+            if policy and keep_expired:
+                policy = dataclasses.replace(policy, retention=None)
+            elif policy:
+                policy = suspend_expiry(table, definition, policy, notices.append)
+            for notice in notices:
+                report_notice(f"Table {new_names[name]!r}: {notice}")
             # The rename has stopped the writes of every handle with the staging name, such as that
             # of a stalled process. A master of 0.4.0 does so only when another table takes it.
             if staging_name not in table.description.reassigned_names:

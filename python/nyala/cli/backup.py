@@ -90,7 +90,7 @@ def run_create(
 @click.option(
     "--keep-expired",
     is_flag=True,
-    help="Remove the retention of rolling ranges, so that none is dropped.",
+    help="Remove the retention of rolling ranges even if no restored range has expired yet.",
 )
 @number_option
 @shard_option
@@ -110,7 +110,16 @@ def run_restore(
     """Create the tables of a backup, or continue to. Each appears with all of its rows."""
     pairs = (text.partition("=") for text in table_texts)
     new_names = {name: new_name or name for name, _, new_name in pairs}
-    result = restore_backup(client, Archive(uri), number, new_names, shard, job_count, keep_expired)
+    result = restore_backup(
+        client,
+        Archive(uri),
+        number,
+        new_names,
+        shard,
+        job_count,
+        keep_expired,
+        report_notice=lambda notice: click.echo(notice, err=True),
+    )
     _print_backup("Loaded a share of" if shard else "Restored", result, as_json)
 
 

@@ -20,6 +20,9 @@ from nyala.table import Table
 from nyala.type_names import TYPE_NAMES, TYPES_BY_NAME, format_type
 from nyala.values import load_time_zone
 
+# A loaded range that would expire sooner counts as expired.
+MIN_RANGE_LIFETIME_SECONDS = 60
+
 
 def parse_type(text: str) -> pa.DataType:
     text = text.strip()
@@ -165,32 +168,51 @@ def override_definition(
     }
 
 
+def _list_end_times(table: Table, definition: dict[str, Any]) -> list[float]:
+    """Returns the upper bounds of the ranges of `definition`, in seconds since the Unix epoch."""
+    field = table.schema.field(definition["range_columns"][0])
+    unit_seconds = 86_400 if field.type == pa.date32() else 1e-6
+    return [
+        parse_value(upper[0], field).value * unit_seconds if upper else float("inf")
+        for _, upper in definition["ranges"]
+    ]
+
+
+def suspend_expiry(
+    table: Table,
+    definition: dict[str, Any],
+    policy: RollingRanges,
+    report_notice: Callable[[str], None],
+) -> RollingRanges:
+    """Returns `policy`, without its retention if that would soon drop a range of `definition`."""
+    if not policy.retention:
+        return policy
+    # The cluster's clocks decide the expiry, and may be ahead of this machine's.
+    now = max(time.time(), table.get_snapshot_timestamp() / 1e9)
+    first_end_time = min(_list_end_times(table, definition), default=float("inf"))
+    if first_end_time + policy.retention.total_seconds() > now + MIN_RANGE_LIFETIME_SECONDS:
+        return policy
+    report_notice(
+        f"The ranges roll without their retention of {policy.retention}, which would drop "
+        "loaded rows at once. `nyala table alter --roll-retention` sets it."
+    )
+    return dataclasses.replace(policy, retention=None)
+
+
 def resume_rolling(
     table: Table, definition: dict[str, Any], report_notice: Callable[[str], None]
 ) -> None:
     """Sets the rolling policy of `definition`, as far as that drops no range and fills no gap."""
     if (policy := import_rolling_ranges(definition)) is None:
         return
-    field = table.schema.field(definition["range_columns"][0])
-    unit_seconds = 86_400 if field.type == pa.date32() else 1e-6
-    end_times = [
-        parse_value(upper[0], field).value * unit_seconds if upper else float("inf")
-        for _, upper in definition["ranges"]
-    ]
     now = time.time()
-    if max(end_times, default=now) < now:
+    if max(_list_end_times(table, definition), default=now) < now:
         report_notice(
             "The ranges do not roll, because the last one is in the past. "
             "`nyala table alter --roll-interval` resumes that, and adds every range since then."
         )
         return
-    if policy.retention and min(end_times, default=now) + policy.retention.total_seconds() <= now:
-        report_notice(
-            f"The ranges roll without their retention of {policy.retention}, which would drop "
-            "imported rows at once. `nyala table alter --roll-interval --roll-retention` sets it."
-        )
-        policy = dataclasses.replace(policy, retention=None)
-    table.alter(rolling_ranges=policy)
+    table.alter(rolling_ranges=suspend_expiry(table, definition, policy, report_notice))
 
 
 def create_table_from_definition(client: Client, name: str, definition: dict[str, Any]) -> Table:
