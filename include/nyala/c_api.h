@@ -140,14 +140,19 @@ NyalaError* NyalaAlterTable(const NyalaTable* table, const NyalaTableAlteration*
 // Splits the tablet that has `key`, the values of all key columns, so that `key` starts a tablet.
 // If the table has atomic key columns, only those count, and `key` may end after them.
 NyalaError* NyalaSplitTablet(const NyalaTable* table, const NyalaList* key, int64_t timeout_ms);
+uint64_t NyalaGetTableId(const NyalaTable* table);  // Unique within the cluster.
 void NyalaFreeTable(NyalaTable* table);
 
 // These describe the latest version that the client has seen.
 void NyalaExportTableSchema(const NyalaTable* table, struct ArrowSchema* schema);
 NyalaList* NyalaGetPrimaryKey(const NyalaTable* table);
 NyalaList* NyalaGetColumnNames(const NyalaTable* table);
+// Each column's name and ID in turn. A rename keeps the ID, and no other column ever gets it.
+NyalaList* NyalaGetColumnIds(const NyalaTable* table);
 NyalaList* NyalaGetVersionColumn(const NyalaTable* table);  // One name, or none.
 NyalaList* NyalaGetAtomicKeyColumns(const NyalaTable* table);
+// Returns 1 if an upsert accepts `values` for `columns`, and otherwise 0. Sends no request.
+int32_t NyalaAreValuesValid(const NyalaTable* table, NyalaNames columns, const NyalaList* values);
 
 // Linearizable. `row` gets each column's name and value in turn, or nothing if there is no row.
 NyalaError* NyalaGetRow(const NyalaTable* table, const NyalaList* key, int64_t timeout_ms,

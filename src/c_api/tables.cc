@@ -182,6 +182,10 @@ NyalaError* NyalaSplitTablet(const NyalaTable* table, const NyalaList* key, int6
   return ExportStatus(table->table.SplitTablet(*std::move(values), ImportTimeout(timeout_ms)));
 }
 
+uint64_t NyalaGetTableId(const NyalaTable* table) {
+  return table->table.GetDescription()->id.value();
+}
+
 void NyalaFreeTable(NyalaTable* table) { FreeHandle(table); }
 
 void NyalaExportTableSchema(const NyalaTable* table, ArrowSchema* schema) {
@@ -201,6 +205,16 @@ NyalaList* NyalaGetColumnNames(const NyalaTable* table) {
   const schema::SchemaRef schema = table->table.GetDescription()->schema;
   auto list = std::make_unique<OwnedList>();
   for (const Column& column : schema->columns()) list->AppendText(column.name);
+  return list.release();
+}
+
+NyalaList* NyalaGetColumnIds(const NyalaTable* table) {
+  const schema::SchemaRef schema = table->table.GetDescription()->schema;
+  auto list = std::make_unique<OwnedList>();
+  for (const Column& column : schema->columns()) {
+    list->AppendText(column.name);
+    list->AppendInteger(column.id);
+  }
   return list.release();
 }
 

@@ -5,6 +5,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "c_api/values.h"
+#include "client/rows/row_encoder.h"
 
 struct NyalaWriter {
   nyala::Table table;
@@ -62,6 +63,14 @@ extern "C" {
 void NyalaSetTaskAttempt(const NyalaClient* client, const NyalaTaskAttempt* attempt) {
   client->client.SetTaskAttempt({attempt->job_id, attempt->scheduler_id, attempt->start_timestamp,
                                  attempt->task_index, attempt->attempt_number});
+}
+
+int32_t NyalaAreValuesValid(const NyalaTable* table, NyalaNames columns, const NyalaList* values) {
+  const absl::StatusOr<RowBatch> rows = ImportRows(ImportNames(columns), values);
+  if (!rows.ok()) return 0;
+  const auto encoded_rows = client::EncodedRows::Encode(table->table.GetDescription(),
+                                                        Operation::kUpsert, rows->source());
+  return encoded_rows->HasInvalidRows() ? 0 : 1;
 }
 
 NyalaWriter* NyalaCreateWriter(const NyalaTable* table) {

@@ -73,6 +73,8 @@ final class NativeApi {
 
   static native long splitTablet(long table, long key, long timeoutMillis);
 
+  static native long getTableId(long table);
+
   static native void freeTable(long table);
 
   static native void exportTableSchema(long table, long schema);
@@ -81,9 +83,13 @@ final class NativeApi {
 
   static native long getColumnNames(long table);
 
+  static native long getColumnIds(long table);
+
   static native long getVersionColumn(long table);
 
   static native long getAtomicKeyColumns(long table);
+
+  static native int areValuesValid(long table, long columns, long values);
 
   static native long getRow(long table, long key, long timeoutMillis, long[] row);
 

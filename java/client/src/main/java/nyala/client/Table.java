@@ -23,6 +23,13 @@ public final class Table {
     this.timeoutMillis = timeoutMillis;
   }
 
+  /** Returns the number that identifies this table in its cluster, also after a rename. */
+  public long getId() {
+    try (Arena arena = new Arena()) {
+      return NativeApi.getTableId(arena.addHandle(handle));
+    }
+  }
+
   /** Returns the columns in the latest version that this client has seen. */
   public Schema getSchema() {
     try (Arena arena = new Arena()) {
@@ -45,6 +52,18 @@ public final class Table {
     }
   }
 
+  /** Maps each column's name to its ID. A rename keeps the ID, and no other column ever gets it. */
+  public Map<String, Long> getColumnIds() {
+    try (Arena arena = new Arena()) {
+      List<Object> values = ValueList.takeValues(NativeApi.getColumnIds(arena.addHandle(handle)));
+      Map<String, Long> idsByName = new LinkedHashMap<>();
+      for (int index = 0; index < values.size(); index += 2) {
+        idsByName.put((String) values.get(index), (Long) values.get(index + 1));
+      }
+      return idsByName;
+    }
+  }
+
   public Optional<String> getVersionColumn() {
     try (Arena arena = new Arena()) {
       long names = NativeApi.getVersionColumn(arena.addHandle(handle));
@@ -56,6 +75,17 @@ public final class Table {
     try (Arena arena = new Arena()) {
       long names = NativeApi.getAtomicKeyColumns(arena.addHandle(handle));
       return ValueList.takeValues(names, String.class);
+    }
+  }
+
+  /** Returns whether an upsert accepts {@code values} for {@code columns}. Sends no request. */
+  public boolean areValuesValid(List<String> columns, Object... values) {
+    checkValueCount(columns, values);
+    ValueList list = new ValueList();
+    list.addAll(values);
+    try (Arena arena = new Arena()) {
+      long table = arena.addHandle(handle);
+      return NativeApi.areValuesValid(table, arena.addNames(columns), list.copyTo(arena)) != 0;
     }
   }
 
