@@ -6,6 +6,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.classic.DataFrameWriter;
+import org.apache.spark.sql.classic.DataStreamWriter;
 import org.apache.spark.sql.connector.catalog.Column;
 import org.apache.spark.sql.connector.catalog.SupportsRead;
 import org.apache.spark.sql.connector.catalog.SupportsWrite;
@@ -27,6 +29,9 @@ final class NyalaTable implements SupportsRead, SupportsWrite {
   private final StructType rowType;
   private final CaseInsensitiveStringMap options;
   private final boolean isInCatalog;
+  private final boolean hasQueryTypes;
+  // Of the streaming query that has loaded this object as its sink, or 0.
+  private long streamTimestamp;
 
   // Of the query that the thread is planning. Its scans check them again at their snapshot.
   @SuppressWarnings("ThreadLocalUsage") // Each table has its own columns.
@@ -36,6 +41,26 @@ final class NyalaTable implements SupportsRead, SupportsWrite {
     this.rowType = rowType;
     this.options = options;
     this.isInCatalog = isInCatalog;
+    hasQueryTypes = !isInCatalog && CallStack.containsClass(DataFrameWriter.class);
+    // A catalog table does not get the options of toTable() yet.
+    if ((isInCatalog || options.containsKey("writerName"))
+        && CallStack.containsClass(DataStreamWriter.class)) {
+      streamTimestamp = TableAddress.parseOptions(options).openTable().readLatestTimestamp(null);
+    }
+  }
+
+  /** Whether this is the target of {@code save()}, whose types are those of its DataFrame. */
+  boolean hasQueryTypes() {
+    return hasQueryTypes;
+  }
+
+  /**
+   * Returns the start timestamp for the next micro-batch of the query that writes to this object.
+   * It exceeds that of the previous one by 1 ns, so the query never supersedes a later job.
+   */
+  synchronized long advanceStreamTimestamp(long batchTimestamp) {
+    streamTimestamp = streamTimestamp == 0 ? batchTimestamp : streamTimestamp + 1;
+    return streamTimestamp;
   }
 
   @Override
@@ -88,7 +113,7 @@ final class NyalaTable implements SupportsRead, SupportsWrite {
 
   @Override
   public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
-    NyalaWrite write = NyalaWrite.create(info.schema(), mergeOptions(info.options()));
+    NyalaWrite write = NyalaWrite.create(this, info.schema(), mergeOptions(info.options()));
     return new WriteBuilder() {
       @Override
       public Write build() {

@@ -2,6 +2,7 @@ package nyala.spark;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
@@ -18,6 +19,10 @@ import org.apache.spark.sql.connector.write.Write;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
 import org.apache.spark.sql.connector.write.streaming.StreamingDataWriterFactory;
 import org.apache.spark.sql.connector.write.streaming.StreamingWrite;
+import org.apache.spark.sql.execution.datasources.v2.V2CreateTableAsSelectBaseExec;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
@@ -39,21 +44,35 @@ final class NyalaWrite implements Write, BatchWrite, StreamingWrite {
   private final StructType rowType;
   private final Operation operation;
   private final String writerName; // May be null.
+  private final NyalaTable destination;
+  // Spark builds a write before it runs any stage of the query. 0 without a writerName.
+  private final long startTimestamp;
+  private final boolean hasCastValues;
   private BitSet omittedIndexes;
 
   private NyalaWrite(
-      TableAddress table, StructType rowType, Operation operation, String writerName) {
+      NyalaTable destination,
+      TableAddress table,
+      StructType rowType,
+      Operation operation,
+      String writerName) {
+    this.destination = destination;
     this.table = table;
     this.rowType = rowType;
     this.operation = operation;
     this.writerName = writerName;
+    startTimestamp = writerName == null ? 0 : table.openTable().readLatestTimestamp(null);
+    hasCastValues =
+        !destination.hasQueryTypes()
+            && !CallStack.containsClass(V2CreateTableAsSelectBaseExec.class);
   }
 
   static String getOperationName(CaseInsensitiveStringMap options) {
     return options.getOrDefault("operation", "upsert");
   }
 
-  static NyalaWrite create(StructType rowType, CaseInsensitiveStringMap options) {
+  static NyalaWrite create(
+      NyalaTable destination, StructType rowType, CaseInsensitiveStringMap options) {
     String name = getOperationName(options);
     Operation operation = OPERATIONS.get(name.toLowerCase(Locale.ROOT));
     if (operation == null) {
@@ -64,7 +83,11 @@ final class NyalaWrite implements Write, BatchWrite, StreamingWrite {
               + new TreeSet<>(OPERATIONS.keySet()));
     }
     return new NyalaWrite(
-        TableAddress.parseOptions(options), rowType, operation, options.get("writerName"));
+        destination,
+        TableAddress.parseOptions(options),
+        rowType,
+        operation,
+        options.get("writerName"));
   }
 
   /** The fields at {@code indexes} are not written. A batch write needs this call. */
@@ -87,12 +110,17 @@ final class NyalaWrite implements Write, BatchWrite, StreamingWrite {
     if (omittedIndexes == null) {
       throw OptimizerRules.createMissingRuleError(AppendRule.class);
     }
-    return createFactory(omittedIndexes);
+    RowWriter.Factory factory = createFactory(omittedIndexes, startTimestamp);
+    if (hasCastValues) {
+      checkCastTypes(factory);
+    }
+    return factory;
   }
 
   @Override
   public StreamingDataWriterFactory createStreamingWriterFactory(PhysicalWriteInfo info) {
-    return createFactory(new BitSet());
+    return createFactory(
+        new BitSet(), writerName == null ? 0 : destination.advanceStreamTimestamp(startTimestamp));
   }
 
   @Override
@@ -112,7 +140,20 @@ final class NyalaWrite implements Write, BatchWrite, StreamingWrite {
   @Override
   public void abort(long epochId, WriterCommitMessage[] messages) {}
 
-  private RowWriter.Factory createFactory(BitSet skippedIndexes) {
+  /**
+   * Spark has cast the values to the types of a view or catalog table, which may have rounded them.
+   * The tasks check that the columns are still those whose types are checked here.
+   */
+  private void checkCastTypes(RowWriter.Factory factory) {
+    List<StructField> fields = new ArrayList<>();
+    for (int index = 0; index < factory.fieldIndexes().size(); index++) {
+      DataType type = rowType.fields()[factory.fieldIndexes().get(index)].dataType();
+      fields.add(DataTypes.createStructField(factory.target().columns().get(index), type, true));
+    }
+    table.checkCurrentTypes(fields);
+  }
+
+  private RowWriter.Factory createFactory(BitSet skippedIndexes, long jobTimestamp) {
     boolean isSpeculative = SparkEnv.get().conf().getBoolean("spark.speculation", false);
     List<Integer> fieldIndexes =
         IntStream.range(0, rowType.size())
@@ -127,8 +168,17 @@ final class NyalaWrite implements Write, BatchWrite, StreamingWrite {
               + "'; give the jobs the same option writerName, write a version column,"
               + " or set spark.speculation=false");
     }
+    WriteTarget target =
+        WriteTarget.resolveNames(
+            table.openTable(),
+            fieldIndexes.stream().map(index -> rowType.fields()[index].name()).toList());
     return new RowWriter.Factory(
-        table, rowType, fieldIndexes, operation, createJobToken(isSpeculative));
+        table,
+        target,
+        rowType,
+        fieldIndexes,
+        operation,
+        createJobToken(jobTimestamp, isSpeculative));
   }
 
   private boolean includesVersionColumn(List<Integer> fieldIndexes) {
@@ -138,7 +188,7 @@ final class NyalaWrite implements Write, BatchWrite, StreamingWrite {
   }
 
   /** For the tablets, the writes with one name are one job, and each is a new scheduler of it. */
-  private RowWriter.JobToken createJobToken(boolean isSpeculative) {
+  private RowWriter.JobToken createJobToken(long jobTimestamp, boolean isSpeculative) {
     long writeId = UUID.randomUUID().getLeastSignificantBits();
     if (writerName == null) {
       return new RowWriter.JobToken(writeId, 0, 0, isSpeculative);
@@ -146,7 +196,7 @@ final class NyalaWrite implements Write, BatchWrite, StreamingWrite {
     return new RowWriter.JobToken(
         UUID.nameUUIDFromBytes(writerName.getBytes(UTF_8)).getLeastSignificantBits(),
         writeId,
-        table.openTable().readLatestTimestamp(null),
+        jobTimestamp,
         isSpeculative);
   }
 }

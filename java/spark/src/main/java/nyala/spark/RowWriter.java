@@ -52,6 +52,7 @@ final class RowWriter implements DataWriter<InternalRow> {
   /** Writes the fields at {@code fieldIndexes}. */
   record Factory(
       TableAddress table,
+      WriteTarget target,
       StructType rowType,
       List<Integer> fieldIndexes,
       Operation operation,
@@ -79,7 +80,7 @@ final class RowWriter implements DataWriter<InternalRow> {
   private final StructField[] fields;
   private final List<UnaryOperator<Object>> converters;
   private Client client;
-  private List<String> columns;
+  private Table table;
   private Writer writer;
 
   private RowWriter(Factory factory, int partitionId) {
@@ -97,9 +98,8 @@ final class RowWriter implements DataWriter<InternalRow> {
     if (writer == null) {
       client = Client.connect(factory.table().clientOptions());
       client.setTaskAttempt(attempt);
-      Table table = client.openTable(factory.table().name());
-      List<String> storedNames = table.getColumnNames();
-      columns = Stream.of(fields).map(field -> resolveName(field.name(), storedNames)).toList();
+      table = client.openTable(factory.table().name());
+      factory.target().checkIds(table, factory.table().name());
       writer = table.createWriter(this::isReplayError);
     }
     Object[] values = new Object[fields.length];
@@ -109,13 +109,14 @@ final class RowWriter implements DataWriter<InternalRow> {
         values[index] = converters.get(index).apply(row.get(fieldIndex, fields[index].dataType()));
       }
     }
-    writer.writeRow(factory.operation(), columns, values);
+    writer.writeRow(factory.operation(), factory.target().columns(), values);
   }
 
   @Override
   public WriterCommitMessage commit() {
     if (writer != null) {
       writer.close();
+      factory.target().checkIds(table, factory.table().name());
     }
     return new Flushed();
   }
@@ -132,15 +133,11 @@ final class RowWriter implements DataWriter<InternalRow> {
     }
   }
 
-  /** Spark ignores the case of column names. The client reports a name that has no match. */
-  private static String resolveName(String name, List<String> storedNames) {
-    List<String> matches = storedNames.stream().filter(name::equalsIgnoreCase).toList();
-    return matches.size() == 1 ? matches.get(0) : name;
-  }
-
   private boolean isReplayError(RowError error) {
+    boolean isRowMissing =
+        error.code() == RowError.Code.KEY_NOT_FOUND || error.code() == RowError.Code.NO_RANGE;
     return error.code() == RowError.Code.KEY_EXISTS
-        || (error.code() == RowError.Code.KEY_NOT_FOUND && factory.operation() == Operation.DELETE);
+        || (isRowMissing && factory.operation() == Operation.DELETE);
   }
 
   private static UnaryOperator<Object> createConverter(StructField field) {

@@ -8,8 +8,10 @@ import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -66,6 +68,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import scala.Option;
 import scala.collection.immutable.HashMap;
@@ -75,6 +78,8 @@ class NyalaDataSourceTest {
   private static final AtomicInteger RETRIED_TASK_COUNT = new AtomicInteger();
   private static final AtomicReference<DataWriter<InternalRow>> ABANDONED_WRITER =
       new AtomicReference<>();
+  private static final CountDownLatch EARLIER_JOB_STARTED = new CountDownLatch(1);
+  private static final CountDownLatch LATER_JOB_FINISHED = new CountDownLatch(1);
   @AutoClose private static SparkSession spark;
 
   @AutoClose private final Client client = Client.connect(CLUSTER.getMasters());
@@ -762,9 +767,7 @@ class NyalaDataSourceTest {
   void retriedTaskFencesItsFirstAttempt() {
     final Table table = createView("fenced", "--column amount:int64");
     StructType rowType = spark.table("fenced").schema();
-    NyalaWrite write =
-        NyalaWrite.create(rowType, new CaseInsensitiveStringMap(getOptions("fenced")));
-    write.setOmittedColumns(new BitSet());
+    NyalaWrite write = buildWrite(rowType, getOptions("fenced"));
     DataWriterFactory factory = write.createBatchWriterFactory(() -> 1);
     ForeachPartitionFunction<Long> runTask =
         ids -> {
@@ -789,9 +792,7 @@ class NyalaDataSourceTest {
     String name = "named_" + isSpeculative;
     final Table table = createView(name, "--column amount:int64");
     var options = Map.of("masters", CLUSTER.getMasters(), "table", name, "writerName", "loader");
-    NyalaWrite write =
-        NyalaWrite.create(spark.table(name).schema(), new CaseInsensitiveStringMap(options));
-    write.setOmittedColumns(new BitSet());
+    NyalaWrite write = buildWrite(spark.table(name).schema(), options);
     SparkEnv.get().conf().set("spark.speculation", String.valueOf(isSpeculative));
     DataWriterFactory factory = write.createBatchWriterFactory(() -> 1);
     ForeachPartitionFunction<Long> abandonTask =
@@ -803,6 +804,144 @@ class NyalaDataSourceTest {
     prepareWrite(spark.sql("SELECT 1L id, 7L amount"), name).options(options).save();
     assertThatThrownBy(ABANDONED_WRITER.get()::commit).hasMessageContaining("is superseded");
     assertThat(table.getRow(1).orElseThrow()).containsEntry("amount", 7L);
+  }
+
+  private static NyalaWrite buildWrite(StructType rowType, Map<String, String> options) {
+    var optionMap = new CaseInsensitiveStringMap(options);
+    NyalaWrite write =
+        NyalaWrite.create(new NyalaTable(rowType, optionMap, false), rowType, optionMap);
+    write.setOmittedColumns(new BitSet());
+    return write;
+  }
+
+  /** With adaptive execution, Spark creates a write's tasks after the stages before its shuffle. */
+  @Test
+  void laterJobFencesTheWriterThatHasNotReachedItsLastStage() throws Exception {
+    final Table table = createView("shuffled", "--column amount:int64");
+    UDF1<Long, Long> waitForLaterJob =
+        id -> {
+          EARLIER_JOB_STARTED.countDown();
+          LATER_JOB_FINISHED.await();
+          return id;
+        };
+    Dataset<Row> counts =
+        spark
+            .range(1, 2, 1, 1)
+            .repartition(1)
+            .select(functions.udf(waitForLaterJob, DataTypes.LongType).apply(functions.col("id")))
+            .toDF("id")
+            .repartition(2)
+            .withColumn("amount", functions.lit(-1L));
+    final var earlierJob =
+        CompletableFuture.runAsync(
+            () -> prepareWrite(counts, "shuffled").option("writerName", "loader").save(),
+            task -> new Thread(task).start());
+    try {
+      EARLIER_JOB_STARTED.await();
+      prepareWrite(spark.sql("SELECT 1L id, 7L amount"), "shuffled")
+          .option("writerName", "loader")
+          .save();
+    } finally {
+      LATER_JOB_FINISHED.countDown();
+    }
+    assertThatThrownBy(earlierJob::get).hasStackTraceContaining("is superseded");
+    assertThat(table.getRow(1).orElseThrow()).containsEntry("amount", 7L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 2", "true, 0", "true, 2"})
+  void laterJobFencesTheStreamWithItsName(
+      boolean isInCatalog, int earlierBatchCount, @TempDir Path directory) throws Exception {
+    String name = "stream_" + isInCatalog + earlierBatchCount;
+    createTable(name, "--column amount:int64");
+    spark.sql("CREATE TABLE " + name + formatSource(name));
+    Path input = Files.createDirectory(directory.resolve("input"));
+    var writer =
+        spark
+            .readStream()
+            .schema("id LONG, amount LONG")
+            .csv(input.toString())
+            .writeStream()
+            .format("nyala")
+            .options(getOptions(name))
+            .option("writerName", "loader")
+            .option("checkpointLocation", directory.resolve("checkpoint").toString());
+    var stream = isInCatalog ? writer.toTable(name) : writer.start();
+    try {
+      Table table = client.openTable(name);
+      for (long index = 0; index < earlierBatchCount; index++) {
+        Files.move(
+            Files.writeString(directory.resolve("rows"), "1," + index), input.resolve("f" + index));
+        while (!table.getRow(1).equals(Optional.of(Map.of("id", 1L, "amount", index)))) {
+          stream.processAllAvailable();
+        }
+      }
+      prepareWrite(spark.sql("SELECT 1L id, 7L amount"), name)
+          .option("writerName", "loader")
+          .save();
+      Files.move(Files.writeString(directory.resolve("rows"), "1,-1"), input.resolve("last"));
+      assertThatThrownBy(
+              () -> {
+                while (table.getRow(1).orElseThrow().get("amount").equals(7L)) {
+                  stream.processAllAvailable();
+                }
+              })
+          .hasStackTraceContaining("is superseded");
+    } finally {
+      stream.stop();
+    }
+  }
+
+  @Test
+  void writeOfColumnWithAnotherTypeIsRefused() {
+    final Table table = createView("rounded", "--column amount:int32");
+    spark.sql("CREATE TABLE rounded_table" + formatSource("rounded"));
+    spark.sql("CREATE TABLE rounded_upper (ID BIGINT, AMOUNT INT)" + formatSource("rounded"));
+    replaceAmountColumn(table);
+    Dataset<Row> rows = spark.sql("SELECT 1L id, 1.75D amount");
+    for (String name : List.of("rounded", "rounded_table", "rounded_upper")) {
+      assertThatThrownBy(() -> spark.sql("INSERT INTO " + name + " VALUES (1, 1.75)"), "%s", name)
+          .hasStackTraceContaining("expects amount INT");
+      assertThatThrownBy(() -> rows.writeTo(name).append(), "%s", name)
+          .hasStackTraceContaining("expects amount INT");
+      spark.sql("INSERT INTO " + name + " (id) VALUES 1");
+    }
+    assertThat(table.getRow(1).orElseThrow()).containsEntry("amount", 1.25);
+    prepareWrite(spark.sql("SELECT 1 id, 1.75F amount"), "rounded").save();
+    assertThat(table.getRow(1).orElseThrow()).containsEntry("amount", 1.75);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void taskFailsIfItsTargetIsReplacedDuringTheWrite(boolean replacesTable) {
+    String name = "retargeted_" + replacesTable;
+    Table table = createView(name, "--column amount:int32");
+    DataWriterFactory factory =
+        buildWrite(spark.table(name).schema(), getOptions(name)).createBatchWriterFactory(() -> 1);
+    if (replacesTable) {
+      client.dropTable(name);
+      createTable(name, "--column amount:int32");
+    } else {
+      replaceAmountColumn(table);
+    }
+    ForeachPartitionFunction<Long> runTask =
+        ids -> {
+          try (DataWriter<InternalRow> writer = factory.createWriter(0, 0)) {
+            writer.write(new GenericInternalRow(new Object[] {2L, 1}));
+            writer.commit();
+          }
+        };
+    assertThatThrownBy(() -> spark.range(0, 1, 1, 1).foreachPartition(runTask))
+        .hasStackTraceContaining("during the write");
+    assertThat(client.openTable(name).getRow(2)).isEmpty();
+  }
+
+  @Test
+  void deleteOutsideAllRangesSucceeds() {
+    Table table = createView("ranged", "--range-columns id --range-bounds 0 10");
+    table.writeRow(Operation.INSERT, List.of("id"), 9);
+    prepareWrite(spark.range(9, 11), "ranged").option("operation", "delete").save();
+    assertThat(table.getRow(9)).isEmpty();
   }
 
   @Test
