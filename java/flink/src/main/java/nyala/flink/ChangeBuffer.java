@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import nyala.client.Table;
 import org.apache.flink.types.RowKind;
 
 /**
@@ -14,16 +15,20 @@ import org.apache.flink.types.RowKind;
  */
 final class ChangeBuffer {
   private static final int MAX_KEYS_PER_BATCH = 20_000;
+  // A key's rows are validated only beyond this number, because each validation is a native call.
+  private static final int MAX_UNVALIDATED_ROWS = 8;
   // Estimates of the heap that the objects occupy.
   private static final int BYTES_PER_KEY = 160;
   private static final int BYTES_PER_VALUE = 32;
 
+  private final Table table;
   private final RowLayout layout;
   private final boolean skipsRejectedRows;
   private final Map<List<Object>, KeyChanges> changesByKey = new LinkedHashMap<>();
   private long byteCount;
 
-  ChangeBuffer(RowLayout layout, boolean skipsRejectedRows) {
+  ChangeBuffer(Table table, RowLayout layout, boolean skipsRejectedRows) {
+    this.table = table;
     this.layout = layout;
     this.skipsRejectedRows = skipsRejectedRows;
   }
@@ -38,7 +43,10 @@ final class ChangeBuffer {
         changesByKey.computeIfAbsent(layout.extractKey(row), key -> new KeyChanges());
     byteCount += changesByKey.size() > keyCount ? BYTES_PER_KEY : 0;
     if (!RetractionMode.isRetraction(kind)) {
-      if (!skipsRejectedRows) { // A skipped row must leave its predecessor.
+      // A skipped row must leave its predecessor.
+      if (!skipsRejectedRows
+          || (changes.rows.size() >= MAX_UNVALIDATED_ROWS
+              && table.areValuesValid(layout.columns(), row))) {
         removeSupersededRows(changes, row);
       }
       changes.rows.add(row);
@@ -51,6 +59,13 @@ final class ChangeBuffer {
       changes.retraction = row;
       changes.retractionKind = kind;
     }
+  }
+
+  /** Returns the key of one buffered change. Requires a change. */
+  Object[] getFirstKey() {
+    KeyChanges changes = changesByKey.values().iterator().next();
+    Object[] row = changes.retraction != null ? changes.retraction : changes.rows.get(0);
+    return layout.keyIndexes().stream().map(index -> row[index]).toArray();
   }
 
   /** Empties the buffer. The batches have disjoint keys, so their order is irrelevant. */
@@ -71,6 +86,8 @@ final class ChangeBuffer {
     for (int index = changes.rows.size() - 1; index >= 0; index--) {
       if (!layout.hasLowerVersion(newRow, changes.rows.get(index))) {
         byteCount -= estimateBytes(changes.rows.remove(index));
+      } else if (!skipsRejectedRows) {
+        break; // The versions of the rows descend.
       }
     }
   }

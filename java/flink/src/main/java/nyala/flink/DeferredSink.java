@@ -1,7 +1,6 @@
 package nyala.flink;
 
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.Collection;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.sink2.Committer;
@@ -12,10 +11,10 @@ import org.apache.flink.api.connector.sink2.SupportsCommitter;
 import org.apache.flink.api.connector.sink2.WriterInitContext;
 import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.dag.Transformation;
-import org.apache.flink.api.java.functions.KeySelector;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.core.execution.CheckpointingMode;
 import org.apache.flink.core.io.SimpleVersionedSerializer;
+import org.apache.flink.runtime.execution.SuppressRestartsException;
 import org.apache.flink.streaming.api.connector.sink2.SupportsPreWriteTopology;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.CheckpointConfig;
@@ -32,14 +31,31 @@ import org.apache.flink.util.InstantiationUtil;
  * those of that attempt. So only changes that no restart can revoke may reach the table. A
  * committable is a serialized {@link ChangeBatch}.
  */
-record DeferredSink<T>(NyalaSink<T> sink)
+final class DeferredSink<T>
     implements Sink<T>, SupportsCommitter<byte[]>, SupportsPreWriteTopology<T> {
+  private static final long serialVersionUID = 1;
+
+  private final NyalaSink<T> sink;
+  private final boolean alwaysShuffles;
+  private boolean hasCheckpoints;
+
+  /** Has the operators of release 0.5.0, which omits the shuffle of an input with parallelism 1. */
+  DeferredSink(NyalaSink<T> sink) {
+    this(sink, /* alwaysShuffles= */ false);
+  }
+
+  DeferredSink(NyalaSink<T> sink, boolean alwaysShuffles) {
+    this.sink = sink;
+    this.alwaysShuffles = alwaysShuffles;
+  }
+
   /** Flink calls this with the job's final configuration. */
   @Override
   public DataStream<T> addPreWriteTopology(DataStream<T> input) {
     StreamExecutionEnvironment job = input.getExecutionEnvironment();
     CheckpointConfig checkpoints = job.getCheckpointConfig();
-    if (checkpoints.isCheckpointingEnabled()) {
+    hasCheckpoints = checkpoints.isCheckpointingEnabled();
+    if (hasCheckpoints) {
       requireSetting(
           checkpoints.getCheckpointingConsistencyMode() == CheckpointingMode.EXACTLY_ONCE,
           "execution.checkpointing.mode=EXACTLY_ONCE");
@@ -53,7 +69,8 @@ record DeferredSink<T>(NyalaSink<T> sink)
               .noneMatch(DeferredSink::isUnboundedSource),
           "execution.checkpointing.interval");
     }
-    return input.getParallelism() == 1 ? input : partitionByKey(input);
+    sink.submission = JobSubmission.recordSubmission(sink, job);
+    return input.getParallelism() == 1 && !alwaysShuffles ? input : partitionByKey(input);
   }
 
   /**
@@ -62,15 +79,9 @@ record DeferredSink<T>(NyalaSink<T> sink)
    * state.
    */
   private DataStream<T> partitionByKey(DataStream<T> input) {
-    var getters = sink.declaredPrimaryKey.stream().sorted().map(sink.gettersByColumn::get).toList();
-    KeySelector<T, Integer> hashKey =
-        record -> {
-          Object[] key = new Object[getters.size()];
-          Arrays.setAll(key, index -> getters.get(index).apply(record));
-          return Arrays.deepHashCode(key);
-        };
     return new DataStream<>(
-        input.getExecutionEnvironment(), input.keyBy(hashKey, Types.INT).getTransformation());
+        input.getExecutionEnvironment(),
+        input.keyBy(new PrimaryKeyHasher<>(sink), Types.INT).getTransformation());
   }
 
   @Override
@@ -78,8 +89,21 @@ record DeferredSink<T>(NyalaSink<T> sink)
     return new DeferredSinkWriter<>(sink);
   }
 
+  /**
+   * Without checkpoints, each subtask commits at the end of its input, perhaps before another one
+   * has committed a restored change of the same key. So such a restore needs a single subtask.
+   */
   @Override
   public Committer<byte[]> createCommitter(CommitterInitContext context) {
+    if (!hasCheckpoints
+        && context.getRestoredCheckpointId().isPresent()
+        && context.getTaskInfo().getNumberOfParallelSubtasks() > 1) {
+      throw new SuppressRestartsException(
+          new IllegalStateException(
+              "a restored job without checkpoints could reorder its writes to table '"
+                  + sink.tableName
+                  + "'; set execution.checkpointing.interval, or 'sink.parallelism'='1'"));
+    }
     return new BatchCommitter(new TableConnection(sink, context, context.metricGroup()));
   }
 
@@ -91,7 +115,7 @@ record DeferredSink<T>(NyalaSink<T> sink)
   private void requireSetting(boolean isSatisfied, String setting) {
     if (!isSatisfied) {
       throw new IllegalArgumentException(
-          "the query can retract rows, so table '"
+          "a replay of the query may emit other rows, so table '"
               + sink.tableName
               + "' is written when a checkpoint completes; set "
               + setting

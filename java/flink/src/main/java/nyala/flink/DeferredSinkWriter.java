@@ -1,10 +1,15 @@
 package nyala.flink;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import nyala.client.Client;
+import nyala.client.NyalaException;
+import nyala.client.Table;
 import org.apache.flink.api.connector.sink2.CommittingSinkWriter;
 import org.apache.flink.types.RowKind;
 import org.apache.flink.util.InstantiationUtil;
@@ -16,22 +21,29 @@ final class DeferredSinkWriter<T> implements CommittingSinkWriter<T, byte[]> {
   private static final AtomicLong TOTAL_BYTE_COUNT = new AtomicLong();
 
   private final NyalaSink<T> sink;
+  private final Client client;
+  private final Table table;
   private final RowLayout layout;
   private final ChangeBuffer changes;
   private long reservedByteCount;
 
   DeferredSinkWriter(NyalaSink<T> sink) {
     this.sink = sink;
-    try (Client client = Client.connect(sink.clientOptions)) {
-      layout = RowLayout.resolveColumns(sink, client.openTable(sink.tableName));
+    client = Client.connect(sink.clientOptions);
+    try {
+      table = client.openTable(sink.tableName);
+      layout = RowLayout.resolveColumns(sink, table);
+    } catch (RuntimeException error) {
+      client.close();
+      throw error;
     }
-    changes = new ChangeBuffer(layout, sink.skipsRejectedRows);
+    changes = new ChangeBuffer(table, layout, sink.skipsRejectedRows);
   }
 
   @Override
   public void write(T record, Context context) {
     RowKind kind = sink.rowKindGetter.apply(record);
-    if (!sink.retractionMode.acceptChange(kind, layout)) {
+    if (!sink.acceptChange(kind, layout)) {
       return;
     }
     changes.addChange(kind, sink.extractRow(record));
@@ -49,11 +61,18 @@ final class DeferredSinkWriter<T> implements CommittingSinkWriter<T, byte[]> {
   public void flush(boolean endOfInput) {}
 
   @Override
-  public Collection<byte[]> prepareCommit() {
+  public Collection<byte[]> prepareCommit() throws IOException, InterruptedException {
+    if (changes.getByteCount() == 0) {
+      return List.of();
+    }
+    RowLayout currentLayout = readCurrentLayout();
     List<byte[]> committables = new ArrayList<>();
     changes.drainBatches(
         FunctionUtils.uncheckedConsumer(
-            batch -> committables.add(InstantiationUtil.serializeObject(batch))));
+            batch ->
+                committables.add(
+                    InstantiationUtil.serializeObject(
+                        new ChangeBatch(currentLayout, batch.keys())))));
     updateReservation(0);
     return committables;
   }
@@ -61,6 +80,29 @@ final class DeferredSinkWriter<T> implements CommittingSinkWriter<T, byte[]> {
   @Override
   public void close() {
     updateReservation(0);
+    client.close();
+  }
+
+  /**
+   * A name of the statement may belong to another column by now. A get makes the client adopt the
+   * schema of a tablet that the commit needs anyway. It ignores interrupts, so it has a thread of
+   * its own.
+   */
+  private RowLayout readCurrentLayout() throws IOException, InterruptedException {
+    Object[] key = changes.getFirstKey();
+    FutureTask<?> get = new FutureTask<>(() -> table.getRow(key));
+    new Thread(get, "nyala-schema-refresh").start();
+    try {
+      get.get();
+    } catch (ExecutionException error) {
+      if (error.getCause() instanceof NyalaException cause
+          && cause.getCode() == NyalaException.Code.UNAVAILABLE) {
+        throw new IOException(cause);
+      }
+      // The key may be one that the commit will reject or skip.
+      return RowLayout.resolveColumns(sink, client.openTable(sink.tableName));
+    }
+    return RowLayout.resolveColumns(sink, table);
   }
 
   /** Sets this subtask's share of the heap, and returns the sum of all shares. */

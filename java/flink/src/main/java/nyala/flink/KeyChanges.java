@@ -2,6 +2,7 @@ package nyala.flink;
 
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.List;
 import org.apache.flink.types.RowKind;
 
 /** The changes of one primary key that no later change has superseded. Part of a checkpoint. */
@@ -16,4 +17,17 @@ final class KeyChanges implements Serializable {
   Object[] retraction;
 
   RowKind retractionKind;
+
+  /** Returns a copy whose rows have only the values at {@code indexes}. */
+  KeyChanges selectValues(List<Integer> indexes) {
+    KeyChanges copy = new KeyChanges();
+    rows.forEach(row -> copy.rows.add(selectRowValues(row, indexes)));
+    copy.retraction = retraction == null ? null : selectRowValues(retraction, indexes);
+    copy.retractionKind = retractionKind;
+    return copy;
+  }
+
+  private static Object[] selectRowValues(Object[] row, List<Integer> indexes) {
+    return indexes.stream().map(index -> row[index]).toArray();
+  }
 }

@@ -4,6 +4,7 @@ import nyala.client.Operation;
 import org.apache.flink.api.common.operators.ProcessingTimeService;
 import org.apache.flink.api.connector.sink2.SinkWriter;
 import org.apache.flink.api.connector.sink2.WriterInitContext;
+import org.apache.flink.runtime.execution.SuppressRestartsException;
 import org.apache.flink.types.RowKind;
 
 /** One subtask of a {@link NyalaSink}. Has no state of its own at a checkpoint. */
@@ -20,10 +21,19 @@ final class NyalaSinkWriter<T> implements SinkWriter<T> {
   private boolean isTimerPending;
 
   NyalaSinkWriter(NyalaSink<T> sink, WriterInitContext context) {
+    if (sink.refusesReplay && context.getTaskInfo().getAttemptNumber() > 0) {
+      throw new SuppressRestartsException(
+          new IllegalStateException(
+              "the job was submitted without checkpoints or a restart strategy, so table '"
+                  + sink.tableName
+                  + "' may have rows of the failed attempt; set execution.checkpointing.interval,"
+                  + " or 'sink.defer-until-checkpoint'='false' if every replay emits the same"
+                  + " keys"));
+    }
     this.sink = sink;
     connection = new TableConnection(sink, context, context.metricGroup());
     layout = connection.getLayout();
-    changes = new ChangeBuffer(layout, sink.skipsRejectedRows);
+    changes = new ChangeBuffer(connection.getTable(), layout, sink.skipsRejectedRows);
     timers = context.getProcessingTimeService();
   }
 
@@ -59,7 +69,7 @@ final class NyalaSinkWriter<T> implements SinkWriter<T> {
   private void writeChange(RowKind kind, Object[] row) {
     if (!RetractionMode.isRetraction(kind) && changes.getByteCount() == 0) {
       connection.writeRow(Operation.UPSERT, layout.columns(), row);
-    } else if (sink.retractionMode.acceptChange(kind, layout)) {
+    } else if (sink.acceptChange(kind, layout)) {
       changes.addChange(kind, row);
       if (changes.getByteCount() >= MAX_CHANGE_BUFFER_BYTES) {
         changes.drainBatches(connection::writeBatch);

@@ -32,7 +32,9 @@ public final class NyalaTableFactory implements DynamicTableSinkFactory {
   private static final ConfigOption<String> WRITER_NAME =
       ConfigOptions.key("sink.writer-name").stringType().noDefaultValue();
   static final ConfigOption<Boolean> DEFER_UNTIL_CHECKPOINT =
-      ConfigOptions.key("sink.defer-until-checkpoint").booleanType().defaultValue(true);
+      ConfigOptions.key("sink.defer-until-checkpoint").booleanType().noDefaultValue();
+  private static final ConfigOption<Boolean> RESTORE_INTO_OTHER_TABLE =
+      ConfigOptions.key("sink.restore-into-other-table").booleanType().defaultValue(false);
 
   @Override
   public String factoryIdentifier() {
@@ -54,6 +56,7 @@ public final class NyalaTableFactory implements DynamicTableSinkFactory {
         RETRACTION_MODE,
         WRITER_NAME,
         DEFER_UNTIL_CHECKPOINT,
+        RESTORE_INTO_OTHER_TABLE,
         FactoryUtil.SINK_PARALLELISM);
   }
 
@@ -72,6 +75,7 @@ public final class NyalaTableFactory implements DynamicTableSinkFactory {
     options.getOptional(MAX_BUFFER_DELAY).ifPresent(sink::setMaxBufferDelay);
     options.getOptional(WRITER_NAME).ifPresent(sink::setWriterName);
     sink.retractionMode = options.get(RETRACTION_MODE);
+    sink.restoresIntoOtherTable = options.get(RESTORE_INTO_OTHER_TABLE);
     return sink.setSkipsRejectedRows(options.get(SKIP_REJECTED_ROWS));
   }
 }

@@ -2,24 +2,19 @@ package nyala.flink;
 
 import java.time.LocalDate;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.flink.configuration.ReadableConfig;
-import org.apache.flink.streaming.api.datastream.DataStream;
-import org.apache.flink.streaming.api.datastream.DataStreamSink;
 import org.apache.flink.table.api.ValidationException;
 import org.apache.flink.table.catalog.ResolvedSchema;
 import org.apache.flink.table.connector.ChangelogMode;
-import org.apache.flink.table.connector.ProviderContext;
-import org.apache.flink.table.connector.sink.DataStreamSinkProvider;
 import org.apache.flink.table.connector.sink.DynamicTableSink;
 import org.apache.flink.table.connector.sink.abilities.SupportsTargetColumnWriting;
 import org.apache.flink.table.data.DecimalData;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.data.StringData;
 import org.apache.flink.table.data.TimestampData;
-import org.apache.flink.table.factories.FactoryUtil;
 import org.apache.flink.table.types.logical.RowType;
 import org.apache.flink.types.RowKind;
 import org.apache.flink.util.function.SerializableFunction;
@@ -38,10 +33,10 @@ final class NyalaTableSink implements DynamicTableSink, SupportsTargetColumnWrit
 
   /**
    * This is an upsert sink, so that the planner accepts ON CONFLICT and materializes a changelog
-   * whose key differs from the table's. But without UPDATE_BEFORE, an outer join of Flink 2.3.0
-   * counts an update as a second match, and later loses its null-padded row. So the one step of the
-   * planner that drops UPDATE_BEFORE is asked to keep it, for every query that can contain such a
-   * join.
+   * whose key differs from the table's. But without UPDATE_BEFORE, the joins of Flink 2.3.0 are
+   * wrong: an outer join counts an update as a second match, and an inner one never retracts a row
+   * that stops matching. So the one step of the planner that drops UPDATE_BEFORE is asked to keep
+   * it, for every query.
    */
   @Override
   public ChangelogMode getChangelogMode(ChangelogMode requestedMode) {
@@ -49,7 +44,7 @@ final class NyalaTableSink implements DynamicTableSink, SupportsTargetColumnWrit
       throw new ValidationException("a Nyala sink needs a PRIMARY KEY to take updates and deletes");
     }
     // A delete needs its value of the version column, and so the whole row.
-    return requestedMode.contains(RowKind.DELETE) && PlannerInternals.isInferringRequiredTraits()
+    return PlannerInternals.isInferringRequiredTraits()
         ? ChangelogMode.all()
         : ChangelogMode.upsert(false);
   }
@@ -80,35 +75,9 @@ final class NyalaTableSink implements DynamicTableSink, SupportsTargetColumnWrit
             return value == null ? null : convertValue.apply(value);
           });
     }
-    boolean mayDefer =
-        options.get(NyalaTableFactory.DEFER_UNTIL_CHECKPOINT) && schema.getPrimaryKey().isPresent();
-    return new Provider(sink, mayDefer, options.get(FactoryUtil.SINK_PARALLELISM));
-  }
-
-  /** Adds the sink as SinkV2Provider does, but defers it if its input can retract a row. */
-  private record Provider(NyalaSink<RowData> sink, boolean mayDefer, Integer parallelism)
-      implements DataStreamSinkProvider {
-    @Override
-    public DataStreamSink<?> consumeDataStream(ProviderContext context, DataStream<RowData> input) {
-      ChangelogMode mode = PlannerInternals.findInputMode(context).orElse(ChangelogMode.all());
-      boolean isDeferred =
-          mayDefer && mode.getContainedKinds().stream().anyMatch(RetractionMode::isRetraction);
-      DataStreamSink<RowData> operator =
-          input
-              .sinkTo(isDeferred ? new DeferredSink<>(sink) : sink)
-              .name(context.getName())
-              .setDescription(context.getDescription());
-      context.generateUid("sink").ifPresent(operator::uid);
-      operator
-          .getTransformation()
-          .setParallelism(getParallelism().orElse(input.getParallelism()), parallelism != null);
-      return operator;
-    }
-
-    @Override
-    public Optional<Integer> getParallelism() {
-      return Optional.ofNullable(parallelism);
-    }
+    Set<Integer> keyIndexes =
+        sink.declaredPrimaryKey.stream().map(rowType::getFieldIndex).collect(Collectors.toSet());
+    return new ChangelogSinkProvider(sink, options, keyIndexes, context.isBounded());
   }
 
   @Override
@@ -125,9 +94,10 @@ final class NyalaTableSink implements DynamicTableSink, SupportsTargetColumnWrit
 
   private static SerializableFunction<Object, Object> createConverter(RowType.RowField field) {
     return switch (field.getType().getTypeRoot()) {
-      case BOOLEAN, TINYINT, SMALLINT, INTEGER, BIGINT, FLOAT, DOUBLE, BINARY, VARBINARY ->
-          value -> value;
-      case CHAR, VARCHAR -> value -> ((StringData) value).toBytes();
+      case BOOLEAN, TINYINT, SMALLINT, INTEGER, BIGINT, FLOAT, DOUBLE -> value -> value;
+      // A row waits in a buffer, and with pipeline.object-reuse its producer may reuse the array.
+      case BINARY, VARBINARY -> value -> ((byte[]) value).clone();
+      case CHAR, VARCHAR -> value -> ((StringData) value).toBytes().clone();
       case DECIMAL -> value -> ((DecimalData) value).toBigDecimal();
       case DATE -> value -> LocalDate.ofEpochDay((Integer) value);
       case TIMESTAMP_WITHOUT_TIME_ZONE -> value -> ((TimestampData) value).toLocalDateTime();

@@ -1,12 +1,47 @@
 package nyala.flink;
 
 import java.lang.reflect.Field;
-import java.util.Optional;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.connector.ProviderContext;
+import org.apache.flink.types.RowKind;
 
-/** Two facts about Flink's planner that its connector API does not expose. */
+/** The facts about Flink's planner that its connector API does not expose. */
 final class PlannerInternals {
+  // Each follows an UPDATE_BEFORE with an UPDATE_AFTER of the same upsert key.
+  private static final Set<String> KEYED_UPDATE_NODES =
+      Set.of(
+          "StreamExecChangelogNormalize",
+          "StreamExecDeduplicate",
+          "StreamExecGlobalGroupAggregate",
+          "StreamExecGroupAggregate");
+  // None turns an update into a DELETE and an INSERT.
+  private static final Set<String> COPYING_NODES =
+      Set.of(
+          "StreamExecCalc",
+          "StreamExecChangelogNormalize",
+          "StreamExecDropUpdateBefore",
+          "StreamExecExchange",
+          "StreamExecMiniBatchAssigner",
+          "StreamExecTableSourceScan",
+          "StreamExecWatermarkAssigner");
+
+  /**
+   * What the plan proves about a sink's input. An operator that is not listed above proves nothing.
+   *
+   * @param updatesKeepKeys whether an UPDATE_AFTER of the same key follows each UPDATE_BEFORE
+   * @param canRemoveKeys whether a key can leave the query's result
+   * @param hasDerivedDeletes whether a DELETE can be half of an update of a source's row
+   */
+  record InputPlan(
+      ChangelogMode mode,
+      boolean updatesKeepKeys,
+      boolean canRemoveKeys,
+      boolean hasDerivedDeletes) {}
+
   private PlannerInternals() {}
 
   /** Whether the caller is the step that decides if the sink's input keeps UPDATE_BEFORE. */
@@ -18,19 +53,68 @@ final class PlannerInternals {
   }
 
   /**
-   * Returns the final mode of the sink's input, also in a compiled plan, or empty for an unknown
-   * planner. {@code context} is an inner object of the plan's sink node.
+   * Reads the final plan, also a compiled one. {@code context} is an inner object of its sink node,
+   * and {@code keyIndexes} are those of the declared primary key.
    */
-  static Optional<ChangelogMode> findInputMode(ProviderContext context) {
+  static InputPlan analyzeInput(ProviderContext context, Set<Integer> keyIndexes) {
     try {
-      Field nodeField = context.getClass().getDeclaredField("this$0");
-      nodeField.setAccessible(true);
-      Object node = nodeField.get(context);
-      Field modeField = node.getClass().getSuperclass().getDeclaredField("inputChangelogMode");
-      modeField.setAccessible(true);
-      return Optional.of((ChangelogMode) modeField.get(node));
-    } catch (ReflectiveOperationException error) {
-      return Optional.empty();
+      Object sinkNode = readField(context, "this$0");
+      ChangelogMode mode = (ChangelogMode) readField(sinkNode, "inputChangelogMode");
+      if (mode.containsOnly(RowKind.INSERT)) {
+        // ON CONFLICT DO NOTHING and DO ERROR emit no retraction for such an input either.
+        return new InputPlan(mode, true, false, false);
+      }
+      boolean isMaterialized = (Boolean) readField(sinkNode, "upsertMaterialize");
+      int[] upsertKey = (int[]) readField(sinkNode, "inputUpsertKey");
+      String producerName = getNodeName(skipProjections(getFirstInput(sinkNode)));
+      boolean updatesKeepKeys =
+          !isMaterialized
+              && KEYED_UPDATE_NODES.contains(producerName)
+              && upsertKey != null
+              && Arrays.stream(upsertKey).boxed().collect(Collectors.toSet()).equals(keyIndexes);
+      // The planner declares DELETE for a deduplication, though its input has only inserts.
+      boolean hasDeletes =
+          mode.contains(RowKind.DELETE) && !producerName.equals("StreamExecDeduplicate");
+      return new InputPlan(
+          mode,
+          updatesKeepKeys,
+          hasDeletes || !updatesKeepKeys,
+          isMaterialized || !isCopyOfSource(getFirstInput(sinkNode)));
+    } catch (ReflectiveOperationException unknownPlanner) {
+      return new InputPlan(ChangelogMode.all(), false, true, true);
     }
+  }
+
+  private static Object skipProjections(Object node) throws ReflectiveOperationException {
+    return getNodeName(node).equals("StreamExecCalc") && readField(node, "condition") == null
+        ? skipProjections(getFirstInput(node))
+        : node;
+  }
+
+  private static boolean isCopyOfSource(Object node) throws ReflectiveOperationException {
+    Object input = getFirstInput(node);
+    return COPYING_NODES.contains(getNodeName(node)) && (input == null || isCopyOfSource(input));
+  }
+
+  /** Returns null for a source. */
+  private static Object getFirstInput(Object node) throws ReflectiveOperationException {
+    List<?> edges = (List<?>) readField(node, "inputEdges");
+    return edges.isEmpty() ? null : readField(edges.get(0), "source");
+  }
+
+  private static String getNodeName(Object node) {
+    return node.getClass().getSimpleName();
+  }
+
+  private static Object readField(Object object, String name) throws ReflectiveOperationException {
+    for (Class<?> type = object.getClass(); type != null; type = type.getSuperclass()) {
+      for (Field field : type.getDeclaredFields()) {
+        if (field.getName().equals(name)) {
+          field.setAccessible(true);
+          return field.get(object);
+        }
+      }
+    }
+    throw new NoSuchFieldException(name);
   }
 }

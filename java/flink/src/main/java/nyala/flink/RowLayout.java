@@ -4,19 +4,26 @@ import java.io.Serializable;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import nyala.client.Table;
 
 /**
- * How the values of a sink's rows map to the columns of its table.
+ * How the values of a sink's rows map to the columns of its table. Part of a checkpoint.
  *
+ * @param columnIds is null in a checkpoint of release 0.5.0, which has no {@code tableId} either
  * @param versionIndex is -1 if the rows have no version
  * @param dataLossCause why a delete and an upsert can leave another row than the upsert alone, or
  *     null if they cannot
  */
 record RowLayout(
-    List<String> columns, List<Integer> keyIndexes, int versionIndex, String dataLossCause)
+    long tableId,
+    List<Long> columnIds,
+    List<String> columns,
+    List<Integer> keyIndexes,
+    int versionIndex,
+    String dataLossCause)
     implements Serializable {
   static RowLayout resolveColumns(NyalaSink<?> sink, Table table) {
     List<String> columns = List.copyOf(sink.gettersByColumn.keySet());
@@ -31,15 +38,64 @@ record RowLayout(
       throw new IllegalArgumentException(
           prefix + "primary key " + primaryKey + ", not " + sink.declaredPrimaryKey);
     }
+    Map<String, Long> idsByName = table.getColumnIds();
+    for (String name : columns) {
+      if (!idsByName.containsKey(name)) {
+        throw new IllegalArgumentException(
+            "table '" + sink.tableName + "': there is no column '" + name + "'");
+      }
+    }
     List<String> omittedColumns =
-        table.getColumnNames().stream().filter(name -> !columns.contains(name)).toList();
+        idsByName.keySet().stream().filter(name -> !columns.contains(name)).toList();
     return new RowLayout(
+        table.getId(),
+        columns.stream().map(idsByName::get).toList(),
         columns,
         primaryKey.stream().map(columns::indexOf).toList(),
         table.getVersionColumn().map(columns::indexOf).orElse(-1),
         omittedColumns.isEmpty()
             ? table.getVersionColumn().map(name -> prefix + "version column " + name).orElse(null)
             : prefix + "columns " + omittedColumns + ", which the sink omits");
+  }
+
+  boolean hasSameColumns(RowLayout other) {
+    return tableId == other.tableId
+        && other.columnIds.equals(columnIds)
+        && columns.equals(other.columns);
+  }
+
+  boolean isOfOtherTable(RowLayout other) {
+    return columnIds != null && tableId != other.tableId;
+  }
+
+  /**
+   * Returns the index in {@code target} of the column at {@code index}, or -1. Within one table the
+   * IDs decide. Without IDs, a key or version column is known by that role, and any other by name.
+   */
+  int findColumn(int index, RowLayout target) {
+    if (columnIds != null && tableId == target.tableId) {
+      return target.columnIds.indexOf(columnIds.get(index));
+    }
+    if (columnIds == null
+        && keyIndexes.contains(index)
+        && keyIndexes.size() == target.keyIndexes.size()) {
+      return target.keyIndexes.get(keyIndexes.indexOf(index));
+    }
+    if (columnIds == null && index == versionIndex) {
+      return target.versionIndex;
+    }
+    return target.columns.indexOf(columns.get(index));
+  }
+
+  /** {@code indexes} include those of the key. */
+  RowLayout selectColumns(List<Integer> indexes) {
+    return new RowLayout(
+        tableId,
+        indexes.stream().map(columnIds::get).toList(),
+        indexes.stream().map(columns::get).toList(),
+        keyIndexes.stream().map(indexes::indexOf).toList(),
+        indexes.indexOf(versionIndex),
+        dataLossCause);
   }
 
   /** The results for rows with one primary key are equal. */

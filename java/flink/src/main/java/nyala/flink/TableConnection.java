@@ -2,6 +2,7 @@ package nyala.flink;
 
 import java.util.List;
 import nyala.client.Client;
+import nyala.client.NyalaException;
 import nyala.client.Operation;
 import nyala.client.RowError;
 import nyala.client.Table;
@@ -10,19 +11,24 @@ import org.apache.flink.api.connector.sink2.InitContext;
 import org.apache.flink.metrics.Counter;
 import org.apache.flink.metrics.MetricGroup;
 import org.apache.flink.metrics.groups.SinkWriterMetricGroup;
+import org.apache.flink.runtime.execution.SuppressRestartsException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The fenced writer of one subtask, which applies the sink's options to each row. */
 final class TableConnection implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TableConnection.class);
+  private static final String SUPERSEDED_MESSAGE = "is superseded: a later attempt of its job";
 
   private final NyalaSink<?> sink;
   private final Counter sentCounter;
   private final Counter rejectedCounter;
   private final Client client;
-  private final RowLayout layout;
+  private final Table table;
   private final Writer writer;
+  private RowLayout layout;
+  // Of the write whose errors the writer is reporting. It has only deletes, or none.
+  private int rejectedDeleteCount;
 
   TableConnection(NyalaSink<?> sink, InitContext context, MetricGroup metrics) {
     this.sink = sink;
@@ -35,11 +41,11 @@ final class TableConnection implements AutoCloseable {
     }
     client = Client.connect(sink.clientOptions);
     try {
-      Table table = client.openTable(sink.tableName);
+      table = client.openTable(sink.tableName);
       layout = RowLayout.resolveColumns(sink, table);
-      client.setTaskAttempt(TaskAttempts.createAttempt(sink.writerName, context, metrics, table));
+      client.setTaskAttempt(TaskAttempts.createAttempt(sink, context, metrics, table));
       writer =
-          sink.retractionMode == RetractionMode.DELETE_IF_SAFE
+          sink.requiresSafeDeletes()
               ? table.createWriter(this::tolerateError, layout.columns())
               : table.createWriter(this::tolerateError);
     } catch (RuntimeException error) {
@@ -48,21 +54,31 @@ final class TableConnection implements AutoCloseable {
     }
   }
 
+  Table getTable() {
+    return table;
+  }
+
   RowLayout getLayout() {
     return layout;
   }
 
   void writeRow(Operation operation, List<String> columns, Object[] values) {
-    writer.writeRow(operation, columns, values);
+    if (operation == Operation.DELETE) {
+      callWriter(() -> writer.writeRow(() -> rejectedDeleteCount++, operation, columns, values));
+    } else {
+      callWriter(() -> writer.writeRow(operation, columns, values));
+    }
     sentCounter.inc();
   }
 
   /**
-   * Starts to write {@code batch}. A key is deleted unless the table accepts a row that replaces
-   * its retraction.
+   * Starts to write {@code storedBatch}. A key is deleted unless the table accepts a row that
+   * replaces its retraction.
    */
-  void writeBatch(ChangeBatch batch) {
-    RowLayout batchLayout = batch.layout(); // A restored batch may have other columns.
+  void writeBatch(ChangeBatch storedBatch) {
+    ChangeBatch batch =
+        storedBatch.layout().hasSameColumns(layout) ? storedBatch : mapColumns(storedBatch);
+    RowLayout batchLayout = batch.layout();
     List<KeyChanges> keys = batch.keys();
     int[] replacementCounts = new int[keys.size()];
     boolean needsResults = false;
@@ -76,31 +92,31 @@ final class TableConnection implements AutoCloseable {
         }
         replacementCounts[keyIndex]++;
         needsResults = sink.skipsRejectedRows;
-        writer.writeRow(
-            () -> replacementCounts[keyIndex]--, Operation.UPSERT, batchLayout.columns(), row);
+        Runnable onRejected = () -> replacementCounts[keyIndex]--;
+        callWriter(() -> writer.writeRow(onRejected, Operation.UPSERT, batchLayout.columns(), row));
         sentCounter.inc();
       }
     }
     if (needsResults) {
-      writer.flush();
+      flushRows();
     }
     List<String> deleteColumns = batchLayout.getDeleteColumns();
     for (int index = 0; index < keys.size(); index++) {
       KeyChanges changes = keys.get(index);
       if (changes.retraction != null
           && replacementCounts[index] == 0
-          && sink.retractionMode.acceptChange(changes.retractionKind, layout)) {
+          && sink.acceptChange(changes.retractionKind, layout)) {
         writeRow(Operation.DELETE, deleteColumns, batchLayout.getDeleteValues(changes.retraction));
       }
     }
   }
 
   void sendBufferedRows() {
-    writer.sendBufferedRows();
+    callWriter(writer::sendBufferedRows);
   }
 
   void flushRows() {
-    writer.flush();
+    callWriter(writer::flush);
   }
 
   /** Abandons unflushed writes, so that they are not retried beside those of a restarted job. */
@@ -109,9 +125,46 @@ final class TableConnection implements AutoCloseable {
     client.close();
   }
 
+  /** {@code batch} is from a checkpoint of another statement, or the table has been altered. */
+  private ChangeBatch mapColumns(ChangeBatch batch) {
+    layout = RowLayout.resolveColumns(sink, client.openTable(sink.tableName));
+    String prefix = "the checkpoint has changes of another table than '" + sink.tableName + "'";
+    if (batch.layout().isOfOtherTable(layout) && !sink.restoresIntoOtherTable) {
+      throw new SuppressRestartsException(
+          new IllegalStateException(
+              prefix
+                  + ", whose ID is "
+                  + layout.tableId()
+                  + " and not "
+                  + batch.layout().tableId()
+                  + "; name that table, or set 'sink.restore-into-other-table'='true'"));
+    }
+    ChangeBatch mappedBatch = batch.mapColumns(layout);
+    if (mappedBatch == null) {
+      throw new SuppressRestartsException(
+          new IllegalStateException(prefix + ", with another primary key"));
+    }
+    return mappedBatch;
+  }
+
+  /** A job that a later one has superseded must not restart, because it would be refused again. */
+  private void callWriter(Runnable call) {
+    try {
+      call.run();
+    } catch (NyalaException error) {
+      if (sink.submission != null && error.getMessage().contains(SUPERSEDED_MESSAGE)) {
+        throw new SuppressRestartsException(error);
+      }
+      throw error;
+    }
+  }
+
   private boolean tolerateError(RowError error) {
-    if (error.code() == RowError.Code.KEY_NOT_FOUND) {
-      return true; // The delete may be a replay.
+    if (rejectedDeleteCount > 0) {
+      rejectedDeleteCount--;
+      if (error.code() == RowError.Code.KEY_NOT_FOUND || error.code() == RowError.Code.NO_RANGE) {
+        return true; // The delete may be a replay, or its row was dropped with its range.
+      }
     }
     rejectedCounter.inc();
     if (sink.skipsRejectedRows && Long.bitCount(rejectedCounter.getCount()) == 1) {

@@ -11,6 +11,9 @@ import org.apache.flink.metrics.MetricGroup;
 
 /** Derives the fencing token of a sink's subtask. */
 final class TaskAttempts {
+  // The start timestamp of a submitted job advances by 1 ns in this time, or by 3 s in a year.
+  private static final long START_RESOLUTION_NANOS = 10_000_000;
+
   private TaskAttempts() {}
 
   /**
@@ -20,7 +23,8 @@ final class TaskAttempts {
    * indexes.
    */
   static TaskAttempt createAttempt(
-      String writerName, InitContext context, MetricGroup metrics, Table table) {
+      NyalaSink<?> sink, InitContext context, MetricGroup metrics, Table table) {
+    String writerName = sink.writerName;
     Map<String, String> variables = metrics.getAllVariables();
     // The attempt ID is GRAPH_VERTEX_SUBTASK_NUMBER.
     String attemptId = variables.get("<task_attempt_id>");
@@ -29,9 +33,21 @@ final class TaskAttempts {
     return new TaskAttempt(
         hashId(writerName == null ? context.getJobInfo().getJobId() + operatorId : writerName),
         hashId(attemptId.substring(0, attemptId.indexOf('_'))),
-        table.readLatestTimestamp(null),
+        computeStartTimestamp(sink.submission, table.readLatestTimestamp(null)),
         writerName == null ? subtaskIndex : hashId(operatorId + subtaskIndex),
         context.getTaskInfo().getAttemptNumber());
+  }
+
+  /**
+   * One number orders both the jobs and the execution graphs of a job. It rises with the time at
+   * which a subtask opens, but stays below the submission timestamps of later jobs.
+   */
+  private static long computeStartTimestamp(JobSubmission submission, long openTimestamp) {
+    if (submission == null) {
+      return openTimestamp;
+    }
+    long elapsedNanos = Math.max(openTimestamp - submission.getTimestamp(), 0);
+    return submission.getTimestamp() + elapsedNanos / START_RESOLUTION_NANOS;
   }
 
   /** Never 0, because of the UUID's variant bits. */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +15,6 @@ import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
-import nyala.client.Client;
 import nyala.client.ClientOptions;
 import nyala.client.Operation;
 import nyala.client.Table;
@@ -24,7 +25,6 @@ import org.apache.flink.api.connector.source.util.ratelimit.RateLimiterStrategy;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.connector.datagen.source.DataGeneratorSource;
 import org.apache.flink.core.execution.JobClient;
-import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.table.api.PlanReference;
 import org.apache.flink.table.api.TableResult;
@@ -40,12 +40,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** When the changes of a query reach the table, through restarts and rescalings. */
 class DeferredSinkTest extends SinkTestBase {
   private static final String KEY_COLUMN = "id BIGINT PRIMARY KEY NOT ENFORCED";
+  private static final String UNDEFERRED_SUFFIX = "_undeferred";
   private static final AtomicLong EMITTED_COUNT = new AtomicLong();
   private static final CountDownLatch INSERT_RECEIVED = new CountDownLatch(1);
+  private static final CountDownLatch DELETING_SUBTASK_CLOSED = new CountDownLatch(1);
 
   /**
-   * The first attempt gets the score 1, and fails once that row is stored or a timeout has passed.
-   * The replay gets the score 2 first, as from another partition of the input.
+   * The first attempt gets the score 1, and fails once an undeferred sink has stored that row. The
+   * replay gets the score 2 first, as from another partition of the input.
    */
   private static final class ReorderedScores extends RichFlatMapFunction<Long, Long> {
     private static final long serialVersionUID = 1;
@@ -62,12 +64,7 @@ class DeferredSinkTest extends SinkTestBase {
         return;
       }
       scores.collect(1L);
-      try (Client reader = Client.connect(CLUSTER.getMasters())) {
-        Table table = reader.openTable(tableName);
-        for (int pollCount = 0; pollCount < 30 && table.getRow(1).isEmpty(); pollCount++) {
-          Thread.sleep(50);
-        }
-      }
+      waitForRow(tableName + UNDEFERRED_SUFFIX, 1);
       throw new IllegalStateException("injected failure");
     }
   }
@@ -84,8 +81,26 @@ class DeferredSinkTest extends SinkTestBase {
                 "10ms")));
   }
 
+  /** Also writes {@code query} to a second table without deferral, which shows its progress. */
+  private void insertIntoBothTables(StreamTableEnvironment environment, String name, String query)
+      throws Exception {
+    createTable(name + UNDEFERRED_SUFFIX, "");
+    String options =
+        "/*+ OPTIONS('table-name'='%s', 'sink.defer-until-checkpoint'='false') */ "
+            .formatted(name + UNDEFERRED_SUFFIX);
+    environment
+        .createStatementSet()
+        .addInsertSql("INSERT INTO sink " + query + " ON CONFLICT DO DEDUPLICATE")
+        .addInsertSql("INSERT INTO sink " + options + query + " ON CONFLICT DO DEDUPLICATE")
+        .execute()
+        .await();
+  }
+
   @ParameterizedTest
   @CsvSource({
+    "false, false, SELECT f0 FROM scores LIMIT 1",
+    "true, false, SELECT f0 FROM scores LIMIT 1",
+    "true, false, SELECT FIRST_VALUE(f0) FROM scores",
     "false, false, SELECT f0 FROM scores ORDER BY f0 DESC LIMIT 1",
     "true, false, SELECT f0 FROM scores ORDER BY f0 DESC LIMIT 1",
     "true, true, SELECT MAX(f0) FROM scores HAVING COUNT(*) > 0"
@@ -103,7 +118,7 @@ class DeferredSinkTest extends SinkTestBase {
     environment.getConfig().set("table.exec.mini-batch.size", "1");
     environment.createTemporaryView(
         "scores", job.fromSequence(1, 1).flatMap(new ReorderedScores(name)));
-    environment.executeSql("INSERT INTO sink " + query + " ON CONFLICT DO DEDUPLICATE").await();
+    insertIntoBothTables(environment, name, query);
     assertThat(table.getRow(2)).isPresent();
     assertThat(table.getRow(1)).isEmpty();
   }
@@ -111,18 +126,26 @@ class DeferredSinkTest extends SinkTestBase {
   /** Emits the ten scores of a block in a random order. Three attempts fail within a block. */
   private static final class ShuffledScores extends RichFlatMapFunction<Long, Long> {
     private static final long serialVersionUID = 1;
+    private final String tableName;
+
+    ShuffledScores(String tableName) {
+      this.tableName = tableName;
+    }
 
     @Override
     public void flatMap(Long blockIndex, Collector<Long> output) throws InterruptedException {
       int attemptNumber = getRuntimeContext().getTaskInfo().getAttemptNumber();
       boolean mustFail = attemptNumber < 3 && blockIndex == 10L * attemptNumber + 7;
-      new Random(blockIndex * 4 + attemptNumber)
-          .longs(0, 10)
-          .distinct()
-          .limit(mustFail ? 3 : 10)
-          .forEach(score -> output.collect(10 * blockIndex + score));
+      List<Long> scores =
+          new Random(blockIndex * 4 + attemptNumber)
+              .longs(0, 10)
+              .distinct()
+              .limit(mustFail ? 3 : 10)
+              .mapToObj(score -> 10 * blockIndex + score)
+              .toList();
+      scores.forEach(output::collect);
       if (mustFail) {
-        Thread.sleep(500); // Longer than a network buffer and the sink's buffer delay a row.
+        waitForRow(tableName + UNDEFERRED_SUFFIX, Collections.max(scores).intValue());
         throw new IllegalStateException("injected failure");
       }
     }
@@ -143,14 +166,13 @@ class DeferredSinkTest extends SinkTestBase {
         "scores",
         job.fromSource(blocks, WatermarkStrategy.noWatermarks(), "blocks")
             .setParallelism(1)
-            .flatMap(new ShuffledScores())
+            .flatMap(new ShuffledScores(name))
             .setParallelism(1));
-    environment
-        .executeSql(
-            "INSERT INTO sink SELECT f0 FROM (SELECT f0, ROW_NUMBER() OVER (PARTITION BY f0 / 10"
-                + " ORDER BY f0 DESC) AS row_index FROM scores) WHERE row_index <= 2"
-                + " ON CONFLICT DO DEDUPLICATE")
-        .await();
+    insertIntoBothTables(
+        environment,
+        name,
+        "SELECT f0 FROM (SELECT f0, ROW_NUMBER() OVER (PARTITION BY f0 / 10"
+            + " ORDER BY f0 DESC) AS row_index FROM scores) WHERE row_index <= 2");
     for (long id = 0; id < 320; id++) {
       assertThat(table.getRow(id).isPresent()).as("row %d", id).isEqualTo(id % 10 >= 8);
     }
@@ -194,8 +216,7 @@ class DeferredSinkTest extends SinkTestBase {
                 "1h"));
     JobClient first = startRescalableJob(configuration, 2);
     waitWhileRunning(first, () -> EMITTED_COUNT.get() == 4);
-    final String savepoint =
-        first.triggerSavepoint(directory.toString(), SavepointFormatType.CANONICAL).get();
+    final String savepoint = waitForSavepoint(first, directory);
     first.cancel().get();
     assertThat(table.getRow(2)).isEmpty();
     table.writeRow(Operation.INSERT, List.of("id"), 1);
@@ -215,6 +236,27 @@ class DeferredSinkTest extends SinkTestBase {
   }
 
   /** One subtask inserts the key and ends last. Another one deletes the key in between. */
+  private static final class MovingKey extends RichFlatMapFunction<Long, Long> {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public void flatMap(Long change, Collector<Long> output) throws InterruptedException {
+      if (change == 0) {
+        output.collect(change);
+        DELETING_SUBTASK_CLOSED.await();
+      } else {
+        INSERT_RECEIVED.await();
+        output.collect(change);
+      }
+    }
+
+    /** The operators that are chained to this one have finished too. */
+    @Override
+    public void close() {
+      DELETING_SUBTASK_CLOSED.countDown();
+    }
+  }
+
   @Test
   void keyThatMovesToAnotherSubtaskKeepsItsOrder() throws Exception {
     final Table table = createTable("moved", "");
@@ -228,20 +270,7 @@ class DeferredSinkTest extends SinkTestBase {
           return change == 0 ? RowKind.INSERT : RowKind.DELETE;
         };
     var job = StreamExecutionEnvironment.getExecutionEnvironment();
-    job.fromData(0L, 1L)
-        .rebalance()
-        .flatMap(
-            (Long change, Collector<Long> output) -> {
-              if (change == 0) {
-                output.collect(change);
-                Thread.sleep(1000);
-              } else {
-                INSERT_RECEIVED.await();
-                output.collect(change);
-              }
-            },
-            Types.LONG)
-        .sinkTo(new DeferredSink<>(sink));
+    job.fromData(0L, 1L).rebalance().flatMap(new MovingKey()).sinkTo(new DeferredSink<>(sink));
     job.execute();
     assertThat(table.getRow(1)).isEmpty();
   }
@@ -268,11 +297,64 @@ class DeferredSinkTest extends SinkTestBase {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "execution.checkpointing.mode, AT_LEAST_ONCE, execution.checkpointing.mode",
+    "restart-strategy.type, fixed-delay, execution.checkpointing.interval"
+  })
+  void everyQueryThatCanRestartNeedsConsistentCheckpoints(String key, String value, String advice) {
+    Map<String, String> settings = new HashMap<>(Map.of(key, value));
+    if (key.equals(advice)) {
+      settings.put("execution.checkpointing.interval", "1s");
+    }
+    assertThatThrownBy(() -> startCounting("unused", settings, "", ""))
+        .hasStackTraceContaining("set " + advice);
+  }
+
+  @Test
+  void optionDefersEveryQuery() {
+    String options = ", 'sink.defer-until-checkpoint'='true'";
+    assertThatThrownBy(() -> startCounting("unused", Map.of(), options, ""))
+        .hasStackTraceContaining("set execution.checkpointing.interval");
+  }
+
+  /** The restart strategy is set after the sink has been added, as that of a cluster is. */
+  @Test
+  void unexpectedReplayFailsTheJob() {
+    createTable("unexpected" + UNDEFERRED_SUFFIX, "");
+    var job = createSerialJob();
+    var environment = declareSink(job, "unexpected" + UNDEFERRED_SUFFIX, "id BIGINT", "");
+    environment.createTemporaryView(
+        "scores", job.fromSequence(1, 1).flatMap(new ReorderedScores("unexpected")));
+    environment
+        .createStatementSet()
+        .addInsertSql("INSERT INTO sink SELECT f0 FROM scores LIMIT 1")
+        .attachAsDataStream();
+    job.configure(Configuration.fromMap(Map.of("restart-strategy.type", "fixed-delay")));
+    assertThatThrownBy(job::execute).hasStackTraceContaining("may have rows of the failed attempt");
+  }
+
+  @Test
+  void skippingSinkDiscardsTheRowsBeforeValidOne() {
+    Table table = createTable("superseded_rows", "--column amount:int8");
+    NyalaSink<Long> sink =
+        new NyalaSink<Long>(new ClientOptions(CLUSTER.getMasters()), "superseded_rows")
+            .addColumn("id", id -> id)
+            .addColumn("amount", id -> id);
+    ChangeBuffer buffer = new ChangeBuffer(table, RowLayout.resolveColumns(sink, table), true);
+    for (long amount = 0; amount < 150; amount++) {
+      buffer.addChange(RowKind.UPDATE_AFTER, new Object[] {1L, amount});
+    }
+    List<Object> amounts = new ArrayList<>();
+    buffer.drainBatches(batch -> batch.keys().get(0).rows.forEach(row -> amounts.add(row[1])));
+    assertThat(amounts).contains((long) Byte.MAX_VALUE).doesNotContain(100L);
+  }
+
+  @ParameterizedTest
   @CsvSource({"true, ''", "false, HAVING COUNT(*) < 2"})
-  void undeferredRowsArriveWithoutCheckpoints(boolean mayDefer, String clause) throws Exception {
+  void undeferredRowsArriveWithoutCheckpoints(boolean hasDefaults, String clause) throws Exception {
     String name = UUID.randomUUID().toString();
     Table table = createTable(name, "--column total:int64");
-    String options = ", 'sink.defer-until-checkpoint'='" + mayDefer + "'";
+    String options = hasDefaults ? "" : ", 'sink.defer-until-checkpoint'='false'";
     JobClient job = startCounting(name, Map.of(), options, clause).getJobClient().orElseThrow();
     waitWhileRunning(job, () -> table.getRow(0).isPresent());
     job.cancel().get();
@@ -294,6 +376,23 @@ class DeferredSinkTest extends SinkTestBase {
             "INSERT INTO sink SELECT id FROM events " + clauses + " ON CONFLICT DO DEDUPLICATE");
     assertThatThrownBy(() -> environment.executePlan(plan))
         .hasStackTraceContaining("is written when a checkpoint completes");
+  }
+
+  /** Release 0.5.0 compiled this join without UPDATE_BEFORE. */
+  @Test
+  void compiledJoinWithoutRetractionsIsRefused() {
+    var environment = declareSink("unused", KEY_COLUMN, "");
+    environment.executeSql("CREATE TABLE events (id BIGINT NOT NULL) WITH ('connector'='datagen')");
+    environment.executeSql("CREATE VIEW counts AS SELECT id, COUNT(*) n FROM events GROUP BY id");
+    String plan =
+        environment
+            .compilePlanSql(
+                "INSERT INTO sink SELECT a.id FROM counts a JOIN counts b"
+                    + " ON a.id = b.id AND a.n <> b.n")
+            .asJsonString()
+            .replace("\"UPDATE_BEFORE\",", "");
+    assertThatThrownBy(() -> environment.executePlan(PlanReference.fromJsonString(plan)))
+        .hasStackTraceContaining("compile the plan again");
   }
 
   /** The rows share one array, so they only appear to fill the heap. */

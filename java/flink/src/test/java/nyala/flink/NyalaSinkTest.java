@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
@@ -292,6 +294,60 @@ class NyalaSinkTest extends SinkTestBase {
     }
     assertThat(table.getRow(1).orElseThrow())
         .containsEntry("event", writerName.equals("loader") ? 7L : -1L);
+  }
+
+  /** The earlier job restarts after the later one has written, and then emits its first row. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartedJobDoesNotSupersedeLaterJob(boolean hasWriterName) throws Exception {
+    String name = "ordered_" + hasWriterName;
+    final Table table = createTable(name, "--column event:int64");
+    Configuration configuration =
+        Configuration.fromMap(
+            Map.of(
+                "restart-strategy.type",
+                "fixed-delay",
+                "restart-strategy.fixed-delay.attempts",
+                "1000000",
+                "restart-strategy.fixed-delay.delay",
+                "10ms"));
+    if (!hasWriterName) {
+      configuration.set(PipelineOptionsInternal.PIPELINE_FIXED_JOB_ID, new JobID().toHexString());
+    }
+    List<JobClient> jobs = new ArrayList<>();
+    for (long event : List.of(-1L, 7L)) {
+      var job = StreamExecutionEnvironment.getExecutionEnvironment(configuration).setParallelism(1);
+      job.fromData(event)
+          .map(new EarlierJobRestarter(name))
+          .sinkTo(
+              new NyalaSink<Long>(new ClientOptions(CLUSTER.getMasters()), name)
+                  .setWriterName(hasWriterName ? "loader" : null)
+                  .addColumn("id", value -> 1)
+                  .addColumn("event", value -> value));
+      jobs.add(job.executeAsync());
+    }
+    jobs.get(1).getJobExecutionResult().get();
+    assertThatThrownBy(jobs.get(0).getJobExecutionResult()::get)
+        .hasStackTraceContaining("is superseded");
+    assertThat(table.getRow(1).orElseThrow()).containsEntry("event", 7L);
+  }
+
+  private static final class EarlierJobRestarter extends RichMapFunction<Long, Long> {
+    private static final long serialVersionUID = 1;
+    private final String tableName;
+
+    EarlierJobRestarter(String tableName) {
+      this.tableName = tableName;
+    }
+
+    @Override
+    public Long map(Long event) throws InterruptedException {
+      if (event < 0 && getRuntimeContext().getTaskInfo().getAttemptNumber() == 0) {
+        waitForRow(tableName, 1);
+        throw new IllegalStateException("injected failure");
+      }
+      return event;
+    }
   }
 
   /** Keeps its writer reachable after the job. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import nyala.client.Client;
 import nyala.client.ClientOptions;
@@ -37,6 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What the sink does with the retractions of a changelog. */
 class RetractionTest extends SinkTestBase {
   private static final String REFUSAL = "set 'sink.retraction-mode'";
+  private static final AtomicLong DELETE_COUNT = new AtomicLong();
   private static final String EVENTS_VIEW =
       "CREATE VIEW events AS SELECT * FROM (VALUES (1, '1'), (1, '1'), (2, '2')) AS t(id, code)";
 
@@ -62,6 +64,96 @@ class RetractionTest extends SinkTestBase {
     Table table = createTableWithOwner("upserts");
     insertTotals("upserts", "", "SELECT id, COUNT(*) FROM events GROUP BY id");
     assertThat(table.getRow(1)).contains(Map.of("id", 1L, "total", 2L, "owner", "Diomira"));
+  }
+
+  /** The column rejects the second total of the row 1. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "--version-column total"})
+  void deduplicationByTheKeyHasNoRetraction(String options) throws Exception {
+    String name = UUID.randomUUID().toString();
+    final Table table = createTable(name, "--column total:int8 " + options);
+    var job = createSerialJob();
+    var environment =
+        declareSink(
+            job,
+            name,
+            "id INT PRIMARY KEY NOT ENFORCED, total INT",
+            ", 'sink.skip-rejected-rows'='true'");
+    environment.createTemporaryView(
+        "events", job.fromData(Row.of(1, 1), Row.of(1, 999), Row.of(2, 1), Row.of(2, 2)));
+    environment
+        .executeSql(
+            "INSERT INTO sink SELECT f0, f1 FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY f0"
+                + " ORDER BY PROCTIME() DESC) AS row_index FROM events) WHERE row_index = 1")
+        .await();
+    assertThat(table.getRow(1).orElseThrow()).containsEntry("total", (byte) 1);
+    assertThat(table.getRow(2).orElseThrow()).containsEntry("total", (byte) 2);
+  }
+
+  /** Both totals of the ID 1 are 1 at first, and those of the ID 2 stay 1. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "JOIN counts b ON a.id = b.id AND a.total + b.total < 4",
+        "WHERE EXISTS (SELECT 1 FROM counts b WHERE a.id = b.id AND a.total + b.total < 4)"
+      })
+  void joinOfAggregatesRetractsRowThatStopsMatching(String clause) throws Exception {
+    String name = UUID.randomUUID().toString();
+    final Table table = createTable(name, "--column total:int64");
+    var job = createSerialJob();
+    var environment = declareSink(job, name, "id INT PRIMARY KEY NOT ENFORCED, total BIGINT", "");
+    environment.createTemporaryView("ids", job.fromData(1, 1, 2));
+    environment.executeSql(
+        "CREATE VIEW counts AS SELECT f0 id, COUNT(*) total FROM ids GROUP BY f0");
+    environment.executeSql("INSERT INTO sink SELECT a.id, a.total FROM counts a " + clause).await();
+    assertThat(table.getRow(1)).isEmpty();
+    assertThat(table.getRow(2)).isPresent();
+  }
+
+  /** Each query turns the update into a DELETE and an INSERT. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT f0 + 0 * f1, f1 FROM changes",
+        "SELECT (f0 + 1) / 2, MAX(f1) FROM changes GROUP BY (f0 + 1) / 2"
+      })
+  void ignoreUpdateBeforeRefusesDerivedDelete(String query) {
+    String name = UUID.randomUUID().toString();
+    final Table table = createTableWithOwner(name);
+    var job = createSerialJob();
+    var environment =
+        declareSink(
+            job,
+            name,
+            "id INT PRIMARY KEY NOT ENFORCED, total INT",
+            formatMode("ignore-update-before"));
+    createChangesView(
+        job,
+        environment,
+        List.of(
+            Row.of(1, 1),
+            Row.ofKind(RowKind.UPDATE_BEFORE, 1, 1),
+            Row.ofKind(RowKind.UPDATE_AFTER, 1, 2),
+            Row.ofKind(RowKind.UPDATE_BEFORE, 1, 2),
+            Row.ofKind(RowKind.UPDATE_AFTER, 1, 1)));
+    assertThatThrownBy(
+            () ->
+                environment
+                    .executeSql("INSERT INTO sink " + query + " ON CONFLICT DO DEDUPLICATE")
+                    .await())
+        .hasStackTraceContaining(REFUSAL);
+    assertThat(table.getRow(1).orElseThrow()).containsEntry("owner", "Diomira");
+  }
+
+  @Test
+  void deleteOutsideAllRangesSucceeds() throws Exception {
+    final Table table =
+        createTable("ranged", "--column total:int64 --range-columns id --range-bounds 0 10");
+    var job = createSerialJob();
+    var environment = declareSink(job, "ranged", "id INT PRIMARY KEY NOT ENFORCED, total INT", "");
+    createChangesView(job, environment, List.of(Row.ofKind(RowKind.DELETE, 10, 1), Row.of(1, 1)));
+    environment.executeSql("INSERT INTO sink SELECT * FROM changes").await();
+    assertThat(table.getRow(1)).isPresent();
   }
 
   @ParameterizedTest
@@ -273,12 +365,18 @@ class RetractionTest extends SinkTestBase {
         new NyalaSink<Long>(
                 new ClientOptions(CLUSTER.getMasters(), null, Duration.ofMinutes(5)), "cancelled")
             .addColumn("id", index -> 1);
-    sink.rowKindGetter = index -> RowKind.DELETE;
+    sink.rowKindGetter =
+        index -> {
+          DELETE_COUNT.incrementAndGet();
+          return RowKind.DELETE;
+        };
     JobClient jobClient = runUntilRowIsDeleted(sink, table);
     String script = "for index in 0 1 2; do nyala local %s tserver-$index --dir cluster; done";
     CLUSTER.runScript(script.formatted("pause"));
     try {
-      Thread.sleep(1000);
+      // The source needs a second for these, so timers have sent deletes to the paused servers.
+      long expectedCount = DELETE_COUNT.get() + 20;
+      waitWhileRunning(jobClient, () -> DELETE_COUNT.get() >= expectedCount);
       var result = jobClient.getJobExecutionResult();
       jobClient.cancel().get();
       assertThatThrownBy(() -> result.get(30, TimeUnit.SECONDS))
@@ -327,10 +425,7 @@ class RetractionTest extends SinkTestBase {
             index -> index, Long.MAX_VALUE, RateLimiterStrategy.perSecond(20), Types.LONG);
     job.fromSource(source, WatermarkStrategy.noWatermarks(), "indexes").sinkTo(sink);
     JobClient jobClient = job.executeAsync();
-    while (table.getRow(1).isPresent()) {
-      assertThat(jobClient.getJobStatus().get().isTerminalState()).isFalse();
-      Thread.sleep(50);
-    }
+    waitWhileRunning(jobClient, () -> table.getRow(1).isEmpty());
     return jobClient;
   }
 

@@ -1,8 +1,8 @@
 package nyala.flink;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
+import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import nyala.client.Client;
 import nyala.client.Table;
@@ -13,6 +13,7 @@ import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.connector.source.util.ratelimit.RateLimiterStrategy;
 import org.apache.flink.connector.datagen.source.DataGeneratorSource;
 import org.apache.flink.core.execution.JobClient;
+import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.table.api.PlanReference;
@@ -124,9 +125,24 @@ abstract class SinkTestBase {
 
   static void waitWhileRunning(JobClient job, BooleanSupplier isDone) throws Exception {
     while (!isDone.getAsBoolean()) {
-      assertThat(job.getJobExecutionResult()).isNotDone();
+      if (job.getJobExecutionResult().isDone()) {
+        throw new AssertionError("the job has ended: " + job.getJobExecutionResult().get());
+      }
       Thread.sleep(50);
     }
+  }
+
+  /** Returns the savepoint's path. Flink refuses a savepoint while a task initializes. */
+  static String waitForSavepoint(JobClient job, Path directory) throws Exception {
+    AtomicReference<String> path = new AtomicReference<>();
+    waitWhileRunning(
+        job,
+        () ->
+            job.triggerSavepoint(directory.toString(), SavepointFormatType.CANONICAL)
+                .thenAccept(path::set)
+                .handle((unused, error) -> error == null)
+                .join());
+    return path.get();
   }
 
   /** Emits 0, 1, 2 and so on, 20 times a second. */
