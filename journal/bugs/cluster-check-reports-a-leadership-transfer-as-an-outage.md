@@ -17,4 +17,7 @@ dropped tablet causes no delay.
 
 **Rejected.** Repeating only while that clears some tablets, as for large clusters, gives a transfer 200 ms, and a move has three such steps.
 
-**Test.** `ClusterCheckTest.MovesAndLeadershipTransfersAreOnlyRebalancing`.
+**Second cause.** 1 of 512 checks was still `degraded`. A repeated survey also added the new replicas of the other tablets, so a leader
+that had just been moved was compared with the earlier terms of its followers. It now ignores those tablets.
+
+**Tests.** `ClusterCheckTest.MovesAndLeadershipTransfersAreOnlyRebalancing` and `ReplicaSurveyTest`.

@@ -133,12 +133,13 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
     if (!is_clearing && (!has_transition || now >= transition_deadline_)) return false;
     repeated_tablets_ = std::move(unhealthy);
 
-    absl::flat_hash_set<ServerId> server_ids;
-    for (const CheckedTablet& tablet : repeated_tablets_)
-      survey_.ForgetTablet(tablet.id, server_ids);
+    absl::flat_hash_set<TabletId> tablet_ids;
+    for (const CheckedTablet& tablet : repeated_tablets_) tablet_ids.insert(tablet.id);
+    const absl::flat_hash_set<ServerId> server_ids = survey_.RestartTablets(std::move(tablet_ids));
     for (int index = 0; index < cluster_.tservers_size(); ++index) {
       TabletServerStatus& tserver = health_.status.tservers[index];
-      if (tserver.is_live && server_ids.contains(ServerId(tserver.server_id))) {
+      // Where that is cheap, all are asked, since a move may have made any of them the leader.
+      if (tserver.is_live && (!IsPaced() || server_ids.contains(ServerId(tserver.server_id)))) {
         queue_.push_back({&cluster_.tservers(index).server(), cluster_.mutable_tservers(index),
                           &tserver, /*may_retry=*/true});
       }

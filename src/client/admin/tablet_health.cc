@@ -23,6 +23,8 @@ void ReplicaSurvey::AddReplicas(ServerId server_id, const proto::GetServerStatus
   server.has_answered = true;
   server.is_active = status.is_active();
   for (const proto::ReplicaStatus& replica : status.replicas()) {
+    if (!restarted_ids_.empty() && !restarted_ids_.contains(TabletId(replica.tablet_id())))
+      continue;
     const auto [index, is_new] =
         tablet_indexes_.try_emplace(TabletId(replica.tablet_id()), tablets_.size());
     Tablet& tablet = is_new ? tablets_.emplace_back() : tablets_[index->second];
@@ -36,14 +38,20 @@ void ReplicaSurvey::AddReplicas(ServerId server_id, const proto::GetServerStatus
   }
 }
 
-void ReplicaSurvey::ForgetTablet(TabletId tablet_id, absl::flat_hash_set<ServerId>& server_ids) {
-  const auto index = tablet_indexes_.find(tablet_id);
-  if (index == tablet_indexes_.end()) return;
-  Tablet& tablet = tablets_[index->second];
-  for (const Replica& replica : tablet.replicas) server_ids.insert(replica.server_id);
-  for (const Voter& voter : tablet.voters) server_ids.insert(voter.server_id);
-  tablet.replicas.clear();
-  tablet.leader_id = {};
+absl::flat_hash_set<ServerId> ReplicaSurvey::RestartTablets(
+    absl::flat_hash_set<TabletId> tablet_ids) {
+  restarted_ids_ = std::move(tablet_ids);
+  absl::flat_hash_set<ServerId> server_ids;
+  for (const TabletId tablet_id : restarted_ids_) {
+    const auto index = tablet_indexes_.find(tablet_id);
+    if (index == tablet_indexes_.end()) continue;
+    Tablet& tablet = tablets_[index->second];
+    for (const Replica& replica : tablet.replicas) server_ids.insert(replica.server_id);
+    for (const Voter& voter : tablet.voters) server_ids.insert(voter.server_id);
+    tablet.replicas.clear();
+    tablet.leader_id = {};
+  }
+  return server_ids;
 }
 
 void ReplicaSurvey::SetLeader(Tablet& tablet, ServerId server_id,

@@ -33,9 +33,9 @@ class ReplicaSurvey {
   void AddServer(ServerId server_id, std::string address);
   void AddReplicas(ServerId server_id, const proto::GetServerStatusResponse& status);
 
-  // AddReplicas() keeps the first state of each replica, until this call. Adds the tablet's servers
-  // to `server_ids`.
-  void ForgetTablet(TabletId tablet_id, absl::flat_hash_set<ServerId>& server_ids);
+  // Forgets the replicas of `tablet_ids`, and returns their servers. AddReplicas() then ignores all
+  // other tablets, since a new replica's state would not fit the earlier states of its peers.
+  absl::flat_hash_set<ServerId> RestartTablets(absl::flat_hash_set<TabletId> tablet_ids);
 
   std::string GetAddress(ServerId server_id) const;
 
@@ -77,6 +77,7 @@ class ReplicaSurvey {
   absl::flat_hash_map<ServerId, ServerState> servers_;
   absl::flat_hash_map<TabletId, size_t> tablet_indexes_;
   std::deque<Tablet> tablets_;
+  absl::flat_hash_set<TabletId> restarted_ids_;
 };
 
 }  // namespace nyala::client
