@@ -135,6 +135,8 @@ struct TableDescription {
   schema::BucketLayout bucket_layout;
   std::optional<RollingRanges> rolling_ranges;
   bool auto_split = false;
+  // The columns from this ID on were added after the client had opened the table. 0 if unknown.
+  schema::ColumnId first_added_column_id = 0;
 };
 
 using TableDescriptionRef = std::shared_ptr<const TableDescription>;

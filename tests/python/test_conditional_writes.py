@@ -186,6 +186,24 @@ def test_condition_follows_the_alterations_of_another_client(shared_cluster, tab
     assert read_column(table, "id") == [2, 3]
 
 
+@pytest.mark.parametrize("refreshes", [False, True])
+@pytest.mark.parametrize("convert", [list, pa.Table.from_pylist])
+def test_whole_row_condition_covers_an_added_column(shared_cluster, table, convert, refreshes):
+    keys = [{"id": key} for key in range(3)]
+    rows = table.get_many(keys)
+    with shared_cluster.connect() as client:
+        other = client.open_table(table.name)
+        other.alter(add_columns=[pa.field("hold", pa.string())])
+        other.alter(add_columns=[pa.field("zone", pa.int8())], defaults={"zone": 4})
+        other.update([{"id": 0, "hold": "customs"}, {"id": 1, "zone": 5}])
+    if refreshes:
+        table.refresh()
+    assert list_error_codes(table.delete, keys, expected=convert(rows)) == {0: FAILED, 1: FAILED}
+    assert read_column(table, "id") == [0, 1, 3]
+    table.delete(keys[:1], expected={"id": 0})
+    table.upsert([rows[2]], expected=dict.fromkeys(rows[2]))
+
+
 def test_result_lists_the_rows_that_the_version_column_ignored(client, table_name):
     table = client.create_table(table_name, SCHEMA, ["id"], hash_buckets=3, version_column="count")
 

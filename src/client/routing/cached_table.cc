@@ -73,7 +73,11 @@ CachedTable::CachedTable(CoreContext& context, MasterClient& masters, ServerDire
 void CachedTable::UpdateDescription(TableDescriptionRef description) {
   if (std::pair(description->version, !HasPendingTimestamp(*description)) >
       std::pair(description_->version, !HasPendingTimestamp(*description_))) {
-    description_ = std::move(description);
+    auto successor = std::make_shared<TableDescription>(*description);
+    successor->first_added_column_id = description_->first_added_column_id != 0
+                                           ? description_->first_added_column_id
+                                           : description_->schema->next_column_id();
+    description_ = std::move(successor);
     shared_description_->SetValue(description_);
   }
   ScheduleRollingRefresh();

@@ -41,6 +41,28 @@ absl::Status CheckExpectedRows(Operation operation, size_t row_count, const RowS
   return absl::OkStatus();
 }
 
+// Whether the expected values may be a whole row that the client read before a column was added.
+bool IsRowOfEarlierSchema(const TableDescription& table, std::span<const schema::Cell> cells) {
+  if (table.first_added_column_id == 0) return false;
+  for (size_t index = 0; index < cells.size(); ++index) {
+    if (table.schema->column(index).id >= table.first_added_column_id) continue;
+    if (table.schema->slot(index).is_key ? !cells[index].has_value() : cells[index].is_absent()) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// A row that is older than a column has its default.
+std::vector<schema::Cell> FillDefaults(const schema::Schema& schema,
+                                       std::span<const schema::Cell> cells) {
+  std::vector<schema::Cell> filled_cells(cells.begin(), cells.end());
+  for (size_t index = 0; index < cells.size(); ++index) {
+    if (cells[index].is_absent()) filled_cells[index] = schema.column(index).GetDefaultCell();
+  }
+  return filled_cells;
+}
+
 }  // namespace
 
 std::shared_ptr<const EncodedRows> EncodedRows::Encode(TableDescriptionRef table,
@@ -187,7 +209,10 @@ absl::StatusOr<std::string_view> RowEncoder::GetCondition() const {
 
 void RowEncoder::AddRow() {
   if (!operation_) {
-    const absl::Status status = schema::AppendCondition(schema_, cells_, output_.bytes_);
+    const absl::Status status =
+        IsRowOfEarlierSchema(*output_.table_, cells_)
+            ? schema::AppendCondition(schema_, FillDefaults(schema_, cells_), output_.bytes_)
+            : schema::AppendCondition(schema_, cells_, output_.bytes_);
     return status.ok() ? output_.offsets_.push_back({output_.bytes_.size()})
                        : AddInvalidRow(status);
   }
