@@ -7,6 +7,8 @@ client's certificate, which names its role.
 import asyncio
 import contextlib
 import ssl
+import threading
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -18,6 +20,7 @@ from nyala.errors import Error, InvalidArgument
 HANDSHAKE_TIMEOUT_SECONDS = 30
 BUFFER_BYTES = 1 << 20
 REVOCATION_POLL_INTERVAL_SECONDS = 1
+REVOCATION_FEATURE_LEVEL = 5
 
 
 class Identity(NamedTuple):
@@ -56,11 +59,12 @@ class TlsProxy:
         self._client = client
         self._get_socket_path = get_socket_path
         self._revoked_serial_numbers: set[str] = set()
+        self._has_revocations = asyncio.Event()  # No connection is forwarded before.
         self._connections: dict[asyncio.StreamWriter, Identity] = {}
 
     async def start_server(self, host: str, port: int, context: ssl.SSLContext) -> asyncio.Server:
-        await self._apply_revocations()
-        self._poll_task = asyncio.create_task(self._poll_revocations())
+        loop = asyncio.get_running_loop()
+        threading.Thread(target=self._poll_revocations, args=[loop], daemon=True).start()
         return await asyncio.start_server(
             self._forward_connection,
             host,
@@ -69,18 +73,25 @@ class TlsProxy:
             ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
         )
 
-    async def _poll_revocations(self) -> None:
-        while True:
-            await asyncio.sleep(REVOCATION_POLL_INTERVAL_SECONDS)
-            await self._apply_revocations()
+    def _poll_revocations(self, loop: asyncio.AbstractEventLoop) -> None:
+        """The last list stays in effect while the masters are down."""
+        while not loop.is_closed():
+            with contextlib.suppress(Error, RuntimeError):  # The latter once `loop` is closed.
+                loop.call_soon_threadsafe(self._apply_revocations, self._fetch_revocations())
+            time.sleep(REVOCATION_POLL_INTERVAL_SECONDS)
 
-    async def _apply_revocations(self) -> None:
-        """Keeps the last list while the masters are down, or of a release without revocations."""
-        with contextlib.suppress(Error):
-            policy = await asyncio.to_thread(
-                self._client.get_access_policy, REVOCATION_POLL_INTERVAL_SECONDS
-            )
-            self._revoked_serial_numbers = set(policy.revoked_serial_numbers)
+    def _fetch_revocations(self) -> set[str]:
+        """Masters of a release without revocations do not serve the policy."""
+        try:
+            return set(self._client.get_access_policy().revoked_serial_numbers)
+        except Error:
+            if self._client.get_cluster_status()["feature_level"] >= REVOCATION_FEATURE_LEVEL:
+                raise
+            return set()
+
+    def _apply_revocations(self, serial_numbers: set[str]) -> None:
+        self._revoked_serial_numbers = serial_numbers
+        self._has_revocations.set()
         for writer, identity in self._connections.items():
             if self._is_revoked(identity):
                 writer.transport.abort()
@@ -93,6 +104,7 @@ class TlsProxy:
     ) -> None:
         with contextlib.closing(writer), contextlib.suppress(asyncio.CancelledError):
             identity = _parse_identity(writer.get_extra_info("peercert"))
+            await self._has_revocations.wait()
             if identity is None or self._is_revoked(identity):
                 return
             self._connections[writer] = identity
