@@ -11,6 +11,10 @@ namespace {
 // The read of a tablet that was up to date counts as this fraction of a page, or more.
 constexpr uint64_t kMinPageDivisor = 1024;
 
+uint64_t GetMinPageBytes(const CoreOptions& options) {
+  return 1 + options.scan_page_bytes / kMinPageDivisor;
+}
+
 bool HasRange(const TableDescription& table, const schema::KeyRange& range) {
   const auto match =
       std::ranges::lower_bound(table.ranges, range.lower, {}, &schema::KeyRange::lower);
@@ -215,11 +219,23 @@ void SpanReader::StartRound() {
     }
     if (!span->tablet) continue;
     for (Server* voter : span->tablet->voters) watcher_.AddServer(*voter);
+    ShrinkFailingCall(*span);
   }
   watcher_.RemoveUnusedServers();
   last_lookup_key_.clear();
   BindSpans();
   CheckRound();
+}
+
+// A call is repeated until its tablet has a leader, and must not hold the other tablets' buffer.
+void SpanReader::ShrinkFailingCall(Span& span) {
+  if (!span.call || span.call->byte_count <= GetMinPageBytes(context_.options()) ||
+      (span.call->last_server == nullptr && IsHealthy(span.tablet->leader))) {
+    return;
+  }
+  span.page_bytes = 0;
+  MarkDue(span);
+  EndCall(span);
 }
 
 void SpanReader::CheckRound() {
@@ -260,7 +276,7 @@ void SpanReader::DispatchReads() {
     Call& call = *span.call;
     call.parameters = parameters_;
     call.group_id = group_id_;
-    call.byte_count = std::max(span.page_bytes, 1 + options.scan_page_bytes / kMinPageDivisor);
+    call.byte_count = std::max(span.page_bytes, GetMinPageBytes(options));
     call.is_catching_up = span.page_bytes == options.scan_page_bytes;
     call.read.set_tablet_id(span.tablet->id.value());
     *call.read.mutable_position() = span.position;

@@ -81,6 +81,7 @@ class SpanReader {
   void LookUpPartition(const std::string& partition_key);
   void MarkDue(Span& span);
   void SetNeedsFence(Span& span, bool needs_fence);
+  void ShrinkFailingCall(Span& span);
   void EndCall(Span& span);
   void HandleChangedTablets(const proto::WatchTableResponse& response);
   void HandlePages(std::span<const ChangePage> pages, ColumnBatch rows);

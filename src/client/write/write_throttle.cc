@@ -65,7 +65,12 @@ void WriteThrottle::CheckQueues(MonotonicTime now) {
   });
   max_batch_latency_ = {};
   has_contended_tablet_ = false;
-  for (const auto& [tablet_id, tablet] : congested_tablets_) {
+  for (auto& [tablet_id, tablet] : congested_tablets_) {
+    // The rows of a write that was measured before a split or a drop went to other queues.
+    if (!queues_.contains(tablet_id)) {
+      tablet.unsent_bytes = 0;
+      tablet.has_batch = false;
+    }
     max_batch_latency_ = std::max(max_batch_latency_, tablet.last_batch_latency);
     has_contended_tablet_ |= tablet.window.is_contended();
   }

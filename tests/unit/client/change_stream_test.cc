@@ -227,6 +227,27 @@ TEST_F(ChangeStreamTest, TimeoutNamesTheTabletAndIsNotFinal) {
   EXPECT_THAT(ReadRows(*source, 1), ElementsAre(Pair(1, 2)));
 }
 
+TEST_F(ChangeStreamTest, UnavailableTabletsLeaveTheBufferToTheOthers) {
+  TableDefinition definition = DefineHashTable(24);
+  definition.replication_factor = 1;
+  CreateTable(definition);
+  const Timestamp start_timestamp = client().Write(Operation::kUpsert, {{-1, 0}}).timestamp;
+  constexpr int64_t kRowCount = 48'000;
+  ASSERT_THAT(client().Write(Operation::kUpsert, MakePairs(0, kRowCount)), IsOk());
+  TestClient& consumer =
+      OpenOtherClient({.scan_page_bytes = 4 * kKiB, .scan_buffer_bytes = 16 * kKiB});
+  const SourceRef source = OpenStream(consumer, {.start_timestamp = start_timestamp}).value();
+  ReadRows(*source, kRowCount / 4);
+  GetNode("tserver0").Crash(CrashKind::kKill);
+  int64_t id = kRowCount;
+  while (!client().Write(Operation::kUpsert, {{id, 1}}, 2s).status.ok()) ++id;
+  for (Pairs pairs; std::ranges::count(pairs, Pair(id, 1)) == 0;) {
+    const absl::StatusOr<ChangeBatch> batch = ReadBatch(*source);
+    ASSERT_THAT(batch, IsOk());
+    AppendPairs(batch->rows, pairs);
+  }
+}
+
 TEST_F(ChangeStreamTest, FailsAfterAForcedRecoveryAlsoInTheChildrenOfTheTablet) {
   CreateTable(DefineHashTable(1), {{1, 1}});
   const SourceRef source = OpenStream(client()).value();

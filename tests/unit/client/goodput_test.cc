@@ -282,5 +282,20 @@ TEST_F(GoodputTest, CongestedTabletDelaysOnlyWritesThatShareItOrAKey) {
   EXPECT_EQ(client().GetAmount(other_id), 11);
 }
 
+TEST_F(GoodputTest, DelayedWritesAreSentAfterTheirTabletSplits) {
+  TestClient& writer = OpenOtherClient({.max_batch_bytes = 64});
+  const auto backlog = writer.StartWrite(Operation::kIncrement, MakeRows(Pairs(600, {0, 1})), 16s);
+  world().RunFor(2100ms);
+  std::vector<decltype(writer.StartWrite(Operation::kIncrement, MakeRows({})))> delayed_writes;
+  delayed_writes.reserve(20);
+  for (int count = 0; count < 20; ++count) {
+    delayed_writes.push_back(writer.StartWrite(Operation::kIncrement, MakeRows(Pairs(20, {0, 1}))));
+  }
+  ASSERT_EQ(writer.GetCounter("writes_delayed_total"), 20);
+  ASSERT_THAT(client().SplitTablets({0}), IsOk());
+  for (const auto& write : delayed_writes) EXPECT_THAT(write.Await(world()), IsOk());
+  EXPECT_EQ(client().GetAmount(0), 1000);
+}
+
 }  // namespace
 }  // namespace nyala::client
