@@ -48,7 +48,7 @@ uint64_t BatchWriter::PadBatch(Batch& batch) const {
 
 absl::Status BatchWriter::WriteBatch(Batch& batch) {
   if (batch.file.sequence != file_sequence_) {
-    NYALA_ASSIGN_OR_RETURN(file_, directory_.OpenFile(batch.file.sequence, OpenMode::kReadWrite));
+    NYALA_ASSIGN_OR_RETURN(file_, directory_.OpenSpareFile(batch.file));
     NYALA_ASSIGN_OR_RETURN(file_bytes_, file_->GetSize());
     file_sequence_ = batch.file.sequence;
     std::ranges::fill(parity_, '\0');

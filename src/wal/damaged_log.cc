@@ -17,12 +17,17 @@ namespace {
 // Bounds the search for the records after a damaged one, which hashes every plausible size.
 constexpr uint64_t kMaxSearchBytesPerRegion = 4 * kGiB;
 
+std::string GetUnconfirmedEndPath(const std::string& directory_path) {
+  return directory_path + "/unconfirmed-end";
+}
+
 struct SurveyedFile {
   LogFile identity;  // Without batches, its start offset is zero.
   uint64_t file_bytes = 0;
   bool has_valid_header = false;
   bool has_earlier_use = false;  // The header is damaged, and the batches predate the recycling.
   bool is_start_unreadable = false;
+  bool is_remainder_unreadable = false;  // Any block but the first.
   uint64_t end_position = 0;  // After the last batch, according to the next file. Or zero.
 
   bool is_used() const { return identity.start_offset != 0; }
@@ -46,6 +51,7 @@ absl::StatusOr<SurveyedFile> SurveyFile(FileScanner& scanner, uint64_t sequence,
   if (absl::IsFailedPrecondition(salt.status())) return salt.status();
   SurveyedFile file{{sequence}, scanner.file_bytes(), salt.ok()};
   file.is_start_unreadable = scanner.HasUnreadableBlock(0, kFileHeaderBytes + kBatchHeaderBytes);
+  file.is_remainder_unreadable = scanner.HasUnreadableBlock(kDeviceBlockBytes, UINT64_MAX);
   NYALA_ASSIGN_OR_RETURN(const auto first, salt.ok() ? FindFirstHeader(scanner, *salt)
                                                      : scanner.FindHeader(kFileHeaderBytes, {}));
   if (!first) return file;
@@ -74,6 +80,15 @@ absl::StatusOr<std::vector<SurveyedFile>> SurveyFiles(const LogDirectory& direct
     files.push_back(file);
   }
   return files;
+}
+
+// Whether the file after the last used one, which has `last_sequence`, may have had batches.
+bool IsNextFileDestroyed(const std::vector<SurveyedFile>& files, uint64_t last_sequence) {
+  const auto next = std::ranges::find_if(
+      files, [&](const SurveyedFile& file) { return file.identity.sequence > last_sequence; });
+  if (next == files.end() || next->is_used()) return false;
+  return next->identity.sequence != last_sequence + 1 ||
+         (!next->has_valid_header && next->file_bytes != kFileHeaderBytes);
 }
 
 // A part of a file that starts with a batch, and holds no other valid batch header.
@@ -255,8 +270,11 @@ class LogSalvager {
     for (const SurveyedFile& file : files) {
       if (file.is_used() || !file.is_start_unreadable) continue;
       ++result_.unreadable_block_count;
-      result_.is_end_unreadable |= file.identity.sequence == last_sequence + 1;
+      // A batch in the first block would be followed by a marker in the next ones.
+      result_.is_end_unreadable |=
+          file.identity.sequence == last_sequence + 1 && file.is_remainder_unreadable;
     }
+    result_.is_end_unconfirmed |= IsNextFileDestroyed(files, last_sequence);
     result_.lacks_oldest_file = first_sequence > retained_sequence_;
     return result_;
   }
@@ -286,7 +304,12 @@ class LogSalvager {
     NYALA_ASSIGN_OR_RETURN(const auto bytes, scanner.ReadRange(position, kBatchHeaderBytes));
     const auto header = DecodeBatchHeader(bytes, file.identity.salt, position);
     const bool has_marker = header && header->payload_bytes == BatchHeader::kSyncMarker;
-    result_.is_end_unreadable = !has_marker && scanner.HasUnreadableBlock(position, UINT64_MAX);
+    const bool has_read_error = !has_marker && scanner.HasUnreadableBlock(position, UINT64_MAX);
+    NYALA_ASSIGN_OR_RETURN(const auto copy, FindSyncMarker(scanner, file.identity.salt, position));
+    result_.is_end_unreadable = has_read_error && !copy;
+    // A power loss can leave the copy of an overwritten marker. A sync allocates the marker's
+    // space.
+    result_.is_end_unconfirmed = has_read_error || bytes.size() < kBatchHeaderBytes;
     // A read error that has passed since the survey may have given `file` an earlier salt.
     result_.unreadable_block_count +=
         std::max<size_t>(scanner.CountUnreadableBlocks(), file.is_start_unreadable ? 1 : 0);
@@ -354,6 +377,14 @@ absl::Status RepairLog(const Runtime& runtime, const std::string& directory_path
   const auto spares_begin = std::find_if(files.rbegin(), files.rend(), [](const auto& file) {
                               return file.is_used();
                             }).base();
+  if (spares_begin != files.begin() &&
+      IsNextFileDestroyed(files, spares_begin[-1].identity.sequence) &&
+      !HasUnconfirmedEnd(runtime.file_system, directory_path)) {
+    NYALA_RETURN_IF_ERROR(
+        runtime.file_system.OpenFile(GetUnconfirmedEndPath(directory_path), OpenMode::kCreateNew)
+            .status());
+    NYALA_RETURN_IF_ERROR(runtime.file_system.SyncDirectory(directory_path));
+  }
   BitSearch search;
   for (auto file = files.begin(); file != files.end(); ++file) {
     const uint64_t sequence = file->identity.sequence;
@@ -379,10 +410,22 @@ absl::Status RepairLog(const Runtime& runtime, const std::string& directory_path
   return absl::OkStatus();
 }
 
+bool HasUnconfirmedEnd(FileSystem& file_system, const std::string& directory_path) {
+  return file_system.OpenFile(GetUnconfirmedEndPath(directory_path), OpenMode::kReadOnly).ok();
+}
+
+absl::Status ConfirmLogEnd(FileSystem& file_system, const std::string& directory_path) {
+  return file_system.Remove(GetUnconfirmedEndPath(directory_path));
+}
+
 absl::StatusOr<SalvageResult> SalvageLog(FileSystem& file_system, const std::string& directory_path,
                                          WriteAheadLog::RecordVisitor visit_record,
                                          const SalvageOptions& options) {
-  return LogSalvager(visit_record, options).SalvageFiles({file_system, directory_path});
+  NYALA_ASSIGN_OR_RETURN(
+      SalvageResult result,
+      LogSalvager(visit_record, options).SalvageFiles({file_system, directory_path}));
+  result.is_end_unconfirmed |= HasUnconfirmedEnd(file_system, directory_path);
+  return result;
 }
 
 }  // namespace nyala::wal

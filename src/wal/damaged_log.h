@@ -12,8 +12,13 @@ namespace nyala::wal {
 
 // Restores damaged file headers, spare files, one block in each file and single flipped bits,
 // durably. It removes nothing, so WriteAheadLog::Open() still gives DataLoss for any other damage.
+// If a restored spare may have been the last used file, it marks the log's end as unconfirmed.
 // Blocks.
 absl::Status RepairLog(const Runtime& runtime, const std::string& directory_path);
+
+// The mark stays until other servers have confirmed that the log has lost no batch. Both block.
+bool HasUnconfirmedEnd(FileSystem& file_system, const std::string& directory_path);
+absl::Status ConfirmLogEnd(FileSystem& file_system, const std::string& directory_path);
 
 struct SalvageOptions {
   // Also visits the intact records of a last batch that may never have been synced.
@@ -27,7 +32,9 @@ struct SalvageResult {
   bool lacks_oldest_file = false;
   size_t unreadable_block_count = 0;
   bool is_end_unreadable = false;  // An unreadable block may hold batches after `end_offset`.
-  std::string annotation;          // Of the batch that ends at `end_offset`, or empty.
+  // The files show damage after `end_offset`, which may have destroyed batches without a trace.
+  bool is_end_unconfirmed = false;
+  std::string annotation;  // Of the batch that ends at `end_offset`, or empty.
 };
 
 // Visits every record that passes its checksum or can be corrected, in append order, and

@@ -55,6 +55,17 @@ absl::StatusOr<std::unique_ptr<File>> LogDirectory::OpenFile(uint64_t sequence,
   return file_system_.OpenFile(GetFilePath(sequence), mode);
 }
 
+absl::StatusOr<std::unique_ptr<File>> LogDirectory::OpenSpareFile(const LogFile& file) const {
+  absl::StatusOr<std::unique_ptr<File>> opened = OpenFile(file.sequence, OpenMode::kReadWrite);
+  if (absl::IsNotFound(opened.status())) opened = OpenFile(file.sequence, OpenMode::kCreateNew);
+  NYALA_RETURN_IF_ERROR(opened.status());
+  NYALA_ASSIGN_OR_RETURN(const uint64_t file_bytes, (*opened)->GetSize());
+  if (file_bytes >= kFileHeaderBytes) return opened;
+  NYALA_RETURN_IF_ERROR(file_system_.SyncDirectory(path_));
+  NYALA_RETURN_IF_ERROR((*opened)->Write(0, {{EncodeFileHeader(file)}}));
+  return opened;
+}
+
 absl::Status LogDirectory::CreateFile(const LogFile& file) const {
   return ReplaceFile(file.sequence, EncodeFileHeader(file));
 }

@@ -30,6 +30,10 @@ class LogDirectory {
   std::string GetFilePath(uint64_t sequence) const;
   absl::StatusOr<std::unique_ptr<File>> OpenFile(uint64_t sequence, OpenMode mode) const;
 
+  // Opens the spare `file` for its first batch, and restores it if it is missing or truncated. The
+  // sync of that batch makes the header durable. May run beside the methods below.
+  absl::StatusOr<std::unique_ptr<File>> OpenSpareFile(const LogFile& file) const;
+
   // Adds `file` as the newest file, without batches.
   absl::Status CreateFile(const LogFile& file) const;
 

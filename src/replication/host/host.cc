@@ -444,8 +444,7 @@ class AssembledHost final : public Host {
                         witness_service_, publisher_},
                        MakeReplicaCallbacks()};
   LogSummarizer summarizer_{replicas_};
-  DamageCleaner damage_cleaner_{replicas_, *data_.extent_store, data_.unreadable_block_count,
-                                data_.has_damaged_log};
+  DamageCleaner damage_cleaner_{replicas_, data_};
   QuarantineStore quarantine_{environment_, *data_.extent_store, damage_cleaner_,
                               data_.quarantined_names};
   ReplicaRetainer retainer_{replicas_};

@@ -41,10 +41,17 @@ bool IsRestorable(SalvagedLog& log, SalvageMode mode, TabletId tablet_id, LogInd
                                 : mode == SalvageMode::kAllEntries && !log.is_damage_known;
 }
 
+bool HasConfirmedBoot(const RecoveredServer& server) {
+  return server.identity && std::cmp_greater(server.identity->confirmed_boot_count(),
+                                             server.identity->earlier_boots_size());
+}
+
 size_t MergeLog(SalvagedLog earlier, SalvageMode mode, SalvagedLog& log) {
   RecoveredServer& server = log.replay.server();
   RecoveredServer& earlier_server = earlier.replay.server();
   log.files.unreadable_block_count += earlier.files.unreadable_block_count;
+  // A rebuild ends where the damaged log seemed to end, until a later boot has been confirmed.
+  log.files.is_end_unconfirmed |= earlier.files.is_end_unconfirmed && !HasConfirmedBoot(server);
   server.clock = std::max(server.clock, earlier_server.clock);
   if (!server.identity) server.identity = earlier_server.identity;
   if (!server.shared_state) {

@@ -34,6 +34,7 @@ absl::StatusOr<DataDirectory> ReadDataDirectory(const HostEnvironment& environme
       storage::ExtentStore::Open(environment.space->GetRuntime(space::WriteClass::kData),
                                  directory + "/extents"));
   FileSystem& file_system = environment.runtime.file_system;
+  data.has_unconfirmed_log_end = wal::HasUnconfirmedEnd(file_system, log_directory);
   if (!server.identity) {
     NYALA_ASSIGN_OR_RETURN(const auto files, file_system.ListDirectory(directory + "/extents"));
     if (!files.empty()) return absl::DataLossError(directory + " has extent files, but no log");

@@ -21,6 +21,7 @@ struct DataDirectory {
   std::vector<std::string> quarantined_names;  // Left by QuarantineState().
   size_t unreadable_block_count = 0;           // In the damaged logs, if a replica lacks records.
   bool has_damaged_log = false;                // On disk, and a replica lacks records.
+  bool has_unconfirmed_log_end = false;        // See wal::RepairLog().
 
   // Host::Start() consumes these.
   LogReplay replay;

@@ -285,10 +285,12 @@ class GapTolerantReplay {
 
   absl::Status AddServerRecord(wal::RecordLocation location, std::string_view record) {
     if (proto::HostRecord message;
-        message.ParseFromString(std::string(record.substr(sizeof(RecordType)))) &&
-        message.has_term_start()) {
-      AddTermStart(message.term_start());
-      return absl::OkStatus();
+        message.ParseFromString(std::string(record.substr(sizeof(RecordType))))) {
+      if (message.has_identity()) identity_offset_ = location.offset;
+      if (message.has_term_start()) {
+        AddTermStart(message.term_start());
+        return absl::OkStatus();
+      }
     }
     std::optional<std::string> shared_state = std::exchange(server_.shared_state, {});
     NYALA_RETURN_IF_ERROR(log_.replay.AddRecord(location, record));
@@ -306,7 +308,9 @@ class GapTolerantReplay {
   }
 
   void AddSummary(const proto::LogSummary& summary) {
-    has_summary_after_gap_ |= summary.start_offset() >= contiguous_offset_;
+    // The summary's first record has the identity. Padding and a batch header may precede it.
+    has_summary_after_gap_ |=
+        std::max(summary.start_offset(), identity_offset_) >= contiguous_offset_;
     has_complete_summary_ |= has_summary_after_gap_;
     server_.clock = std::max(server_.clock, summary.clock());
     std::set<TabletId> deleted_ids;
@@ -337,6 +341,7 @@ class GapTolerantReplay {
   VotingStateMap voting_states_;
   wal::LogOffset contiguous_offset_ = UINT64_MAX;  // Of the first record since the last gap.
   wal::LogOffset end_offset_ = 0;                  // Of the last record.
+  wal::LogOffset identity_offset_ = 0;             // Of the last record with an identity.
   wal::LogOffset unknown_offset_ = 0;  // The start of the first gap that no summary follows.
   std::vector<wal::LogOffset> offsets_after_gap_;  // Of the records other than entries.
   bool has_complete_summary_ = false;

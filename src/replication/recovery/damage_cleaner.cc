@@ -3,25 +3,33 @@
 #include <algorithm>
 
 #include "replication/log/damaged_logs.h"
-#include "replication/log/data_directory.h"
+#include "wal/damaged_log.h"
 
 namespace nyala::replication {
 
-DamageCleaner::DamageCleaner(ReplicaSet& replicas, storage::ExtentStore& extent_store,
-                             size_t unreadable_block_count, bool has_damaged_log)
+DamageCleaner::DamageCleaner(ReplicaSet& replicas, const DataDirectory& data)
     : replicas_(replicas),
       environment_(replicas.dependencies().environment),
-      extent_store_(extent_store),
-      unreadable_block_count_(unreadable_block_count),
-      has_damaged_log_(has_damaged_log),
+      data_(data),
+      survey_(environment_, replicas.dependencies().server_state),
       timer_(environment_.runtime.executor),
       retry_timer_(environment_.runtime.executor) {}
 
 void DamageCleaner::Start() {
   if (std::exchange(is_started_, true)) return;
-  if (has_damaged_log_) retained_files_ = extent_store_.RetainExistingFiles();
-  if (unreadable_block_count_ > 0) ScheduleReadRetry();
-  unreferenced_files_ = extent_store_.FinishRecovery();
+  if (data_.has_damaged_log) retained_files_ = data_.extent_store->RetainExistingFiles();
+  if (data_.unreadable_block_count > 0) ScheduleReadRetry();
+  unreferenced_files_ = data_.extent_store->FinishRecovery();
+  if (data_.has_unconfirmed_log_end) {
+    // After a failure, an export only keeps reporting that the end may be missing.
+    environment_.runtime.executor.RunOnWorker(
+        WorkQueue::kBackground,
+        [&file_system = environment_.runtime.file_system,
+         directory = absl::StrCat(GetStateDirectory(environment_.options), "/", kLogName)] {
+          wal::ConfirmLogEnd(file_system, directory).IgnoreError();
+        },
+        nullptr);
+  }
   CheckReplicas();
 }
 
@@ -49,6 +57,16 @@ void DamageCleaner::CheckReplicas() {
       absl::erase_if(server_state.damaged_replicas(), release_if_recovered);
   if (recovered_count > 0) server_state.AppendFullRecord();
   if (server_state.damaged_replicas().empty()) return RemoveFiles();
+  if (retained_files_ != nullptr &&
+      environment_.space->status().level != space::SpaceLevel::kNormal) {
+    survey_.StartIfDue([this] {
+      environment_.runtime.logger.LogWarning(
+          "Removing the damaged log and its extent files, since the disk is low on space, and "
+          "other "
+          "servers have a majority of intact replicas of each damaged tablet");
+      RemoveFiles();
+    });
+  }
   timer_.Start(environment_.GetTime() + kCheckInterval, [this] { CheckReplicas(); });
 }
 
@@ -62,7 +80,7 @@ bool DamageCleaner::HasDamagedReplicaWithoutLeader() const {
 }
 
 bool DamageCleaner::ShouldRestart(size_t unreadable_block_count) const {
-  return unreadable_block_count < unreadable_block_count_ && HasDamagedReplicaWithoutLeader();
+  return unreadable_block_count < data_.unreadable_block_count && HasDamagedReplicaWithoutLeader();
 }
 
 void DamageCleaner::ScheduleReadRetry() {
@@ -87,14 +105,14 @@ void DamageCleaner::RetryReads() {
         if (!ShouldRestart(unreadable_block_count)) return ScheduleReadRetry();
         environment_.runtime.logger.LogWarning(
             "Restarting, since only %d of %d blocks of the damaged log are still unreadable",
-            unreadable_block_count, unreadable_block_count_);
+            unreadable_block_count, data_.unreadable_block_count);
         environment_.runtime.process.Restart();
       });
 }
 
 std::vector<TabletId> DamageCleaner::ListAbsentTablets() const {
   std::vector<TabletId> tablet_ids;
-  if (!has_damaged_log_ || (is_started_ && unreferenced_files_ == nullptr)) return tablet_ids;
+  if (!data_.has_damaged_log || (is_started_ && unreferenced_files_ == nullptr)) return tablet_ids;
   for (const auto& [tablet_id, state] : replicas_.dependencies().server_state.damaged_replicas()) {
     if (replicas_.FindReplica(tablet_id) == nullptr) tablet_ids.push_back(tablet_id);
   }

@@ -1,17 +1,19 @@
 // Removes a damaged log, and the extent files that its lost records may have named, once every
-// replica that lost records has them again. Restarts the server if more of that log has become
-// readable, so that the start restores those records.
+// replica that lost records has them again, or once their copies need that space and other servers
+// have enough intact replicas. Restarts the server if more of that log has become readable, so that
+// the start restores those records.
 #pragma once
 
+#include "replication/log/data_directory.h"
+#include "replication/recovery/intact_replica_survey.h"
 #include "replication/replicas/replica_set.h"
-#include "storage/extent_store.h"
 
 namespace nyala::replication {
 
 class DamageCleaner {
  public:
-  DamageCleaner(ReplicaSet& replicas, storage::ExtentStore& extent_store,
-                size_t unreadable_block_count, bool has_damaged_log);
+  // `data` must outlive this object.
+  DamageCleaner(ReplicaSet& replicas, const DataDirectory& data);
 
   // Requires a confirmed boot: a log that has lost its end does not name the newest extent files.
   void Start();
@@ -36,9 +38,8 @@ class DamageCleaner {
 
   ReplicaSet& replicas_;
   HostEnvironment& environment_;
-  storage::ExtentStore& extent_store_;
-  const size_t unreadable_block_count_;  // See DataDirectory.
-  const bool has_damaged_log_;           // See DataDirectory.
+  const DataDirectory& data_;
+  IntactReplicaSurvey survey_;
   Timer timer_;
   Timer retry_timer_;
   Duration retry_delay_ = 4s;

@@ -231,6 +231,43 @@ TEST_F(LogRebuildTest, DamageAfterTheLastSummaryCostsOnlyItsReplica) {
   EXPECT_EQ(cluster_.FindList(2, kTablet)->commands(), std::vector{command_});
 }
 
+TEST_F(LogRebuildTest, SummaryDirectlyAfterTheDamageIsUsed) {
+  AppendLargeCommand();
+  // The last summary starts with the last record that has the identity.
+  wal::LogOffset summary_offset = 0;
+  const auto find_summary = [&](wal::RecordLocation location, std::string_view record) {
+    proto::HostRecord message;
+    if (record.starts_with(EncodeRecordType(RecordType::kServer)) &&
+        message.ParseFromString(std::string(record.substr(1))) && message.has_identity()) {
+      summary_offset = location.offset;
+    }
+    return absl::OkStatus();
+  };
+  const wal::LogOffset end_offset =
+      wal::SalvageLog(node_.disk(), kLogDirectory, find_summary)->end_offset;
+  node_.Crash(CrashKind::kKill);
+  DiskImage image = node_.disk().SaveImage();
+  std::string& contents = image.files.at(kFirstLogPath);
+  const size_t size = summary_offset - wal::kBatchHeaderBytes - FindLargeCommand();
+  contents.replace(FindLargeCommand(), size, size, '\0');
+  contents.resize(end_offset + wal::kBatchHeaderBytes);  // Removes the tail summary.
+  node_.disk().RestoreImage(image);
+  node_.Start();
+  EXPECT_EQ(cluster_.GetCounter("log_rebuilds_total"), 1);
+  EXPECT_EQ(cluster_.GetHost(1).GetServerId(), server_id_);
+}
+
+TEST_F(LogRebuildTest, ConfirmedBootRemovesTheMarkOfAnUnconfirmedEnd) {
+  node_.Crash(CrashKind::kKill);
+  DiskImage image = node_.disk().SaveImage();
+  image.files.at("/data/current/log/000000000002.wal").clear();  // The spare.
+  node_.disk().RestoreImage(image);
+  node_.Start();
+  EXPECT_TRUE(wal::HasUnconfirmedEnd(node_.disk(), kLogDirectory));
+  cluster_.world().RunFor(2s);
+  EXPECT_FALSE(wal::HasUnconfirmedEnd(node_.disk(), kLogDirectory));
+}
+
 TEST_F(LogRebuildTest, DamageThatIncludesTheTailSummaryQuarantinesTheServer) {
   AppendLargeCommand(/*wait_duration=*/100ms);
   const auto ignore_record = [](wal::RecordLocation, std::string_view) { return absl::OkStatus(); };

@@ -1,6 +1,7 @@
 // Read errors that pass cost nothing, and a recovery uses every intact record.
 #include <gtest/gtest.h>
 
+#include "base/check.h"
 #include "base/coding.h"
 #include "proto/replication.pb.h"
 #include "replication/log/damaged_logs.h"
@@ -257,6 +258,68 @@ TEST_F(SalvageRecoveryTest, FilesOfADestroyedCheckpointStayUntilItsReplicaIsRest
   CheckRecoveryAfterReadErrors(/*expects_corruption=*/false);
   EXPECT_FALSE(node.disk().SaveImage().files.contains(extent_path));
   EXPECT_EQ(ListDamagedLogs(node.disk(), "/data/current")->size(), 0);
+}
+
+TEST_F(SalvageRecoveryTest, FullDiskReleasesOrphanedFilesOnceTheOtherReplicasAreIntact) {
+  AppendCommands(1);
+  StoreCheckpoints();
+  StoreCompactedCheckpoints();
+  simulation::SimulatedNode& node = cluster_.GetNode(0);
+  const std::string extent_path = cluster_.GetHost(0).GetExtentStore().GetFilePath(
+      *cluster_.FindList(0, kTablet)->extents()[0]);
+  DestroyRange(0, ReadFirstLog(0).rfind(commands_[0]), commands_[0].size());
+  for (const size_t server : {1, 2}) FailReads(server, "/extents/");
+  cluster_.world().RunFor(10s);
+  node.Start();
+  ASSERT_EQ(cluster_.GetCounter("log_rebuilds_total"), 1);
+  node.disk().SetCapacity(10 * kMiB);
+  cluster_.world().RunFor(30s);
+  ASSERT_EQ(cluster_.GetHost(0).GetSpaceStatus().level, space::SpaceLevel::kFull);
+  EXPECT_TRUE(node.disk().SaveImage().files.contains(extent_path)) << "no replica is intact";
+
+  cluster_.GetNode(2).Crash(CrashKind::kKill);
+  EndReadErrors();
+  cluster_.world().RunFor(2min);
+  ASSERT_FALSE(GetReplica(cluster_, 1).is_corrupt());
+  EXPECT_TRUE(node.disk().SaveImage().files.contains(extent_path)) << "one replica is intact";
+
+  cluster_.GetNode(2).Start();
+  cluster_.world().RunFor(30s);
+  ASSERT_TRUE(GetReplica(cluster_, 0).is_corrupt());
+  EXPECT_FALSE(node.disk().SaveImage().files.contains(extent_path));
+}
+
+TEST_F(SalvageRecoveryTest, ImportOfADamagedTabletLogsNothingBeforeItsCheckpoint) {
+  AppendCommands(1);
+  for (const size_t server : {1, 2}) cluster_.GetNode(server).Crash(CrashKind::kKill);
+  Quarantine(0);
+  StoreDamagedReplicaTerm(0, Term(1));
+  simulation::SimulatedNode& node = cluster_.GetNode(0);
+  node.Start();
+  cluster_.world().RunFor(10s);
+  proto::RecoverReplicasRequest request;
+  request.add_tablet_ids(kTablet.value());
+  for (const ServerId server_id : server_ids_) request.add_lost_server_ids(server_id.value());
+  *request.mutable_quarantined_replicas() = InspectQuarantine(0).value().replicas();
+  cluster_.GetRpcClient(3).Call<proto::RecoverReplicasResponse>(
+      {.address = "server0:7000"}, proto::METHOD_RECOVER_REPLICAS, request, {},
+      [](const auto& /*reply*/) {});
+  ASSERT_TRUE(cluster_.world().RunUntil(
+      [&] { return cluster_.GetHost(0).FindReplica(kTablet) != nullptr; }));
+  node.SetDiskHanging(true);
+  cluster_.world().RunFor(2s);
+  node.SetDiskHanging(false);
+  cluster_.world().RunFor(2s);
+
+  // A crash can leave any prefix of the log.
+  LogReplay replay;
+  const auto replay_record = [&](wal::RecordLocation location, std::string_view record) {
+    NYALA_RETURN_IF_ERROR(replay.AddRecord(location, record));
+    return replay.CheckComplete();
+  };
+  EXPECT_EQ(wal::SalvageLog(node.disk(), "/data/current/log", replay_record).status(),
+            absl::OkStatus());
+  EXPECT_TRUE(replay.replicas().contains(kTablet));
 }
 
 TEST_F(SalvageRecoveryTest, RecoveryWaitsForAnAbsentReplicaWhoseLogIsReadableAgain) {

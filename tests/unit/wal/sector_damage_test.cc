@@ -337,5 +337,91 @@ TEST(WalSectorDamageTest, MissingFileGivesDataLossAndCanBeReleased) {
   EXPECT_EQ(checked.Open(), absl::OkStatus());
 }
 
+TEST(WalSectorDamageTest, MissingSpareFileIsCreatedAgain) {
+  CheckedLog checked(1, 64 * kKiB);
+  ASSERT_EQ(checked.Open(), absl::OkStatus());
+  AppendBatches(checked, 1, 300);
+  checked.world().RunFor(1s);
+  ASSERT_EQ(checked.ListFiles().size(), 2);
+  ASSERT_EQ(checked.node().disk().Remove(checked.ListFiles().back()), absl::OkStatus());
+  AppendBatches(checked, 20, 300);
+  ASSERT_TRUE(checked.node().is_running());
+  checked.Crash(CrashKind::kPowerLoss);
+  EXPECT_EQ(checked.Open(), absl::OkStatus());
+}
+
+// The log is stopped. It has two used files, and a spare.
+class WalEndDamageTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(checked_.Open(), absl::OkStatus());
+    AppendBatches(checked_, 20, 300);
+    checked_.world().RunFor(1s);
+    paths_ = checked_.ListFiles();
+    ASSERT_EQ(paths_.size(), 3);
+    end_position_ = checked_.confirmed_offset() - kFirstFileBytes;
+    image_ = disk_.SaveImage();
+    RestoreImage(image_);
+  }
+
+  void RestoreImage(const DiskImage& image) {
+    checked_.Crash(CrashKind::kKill);
+    disk_.RestoreImage(image);
+    checked_.node().Start();
+  }
+
+  void FailReads(const std::string& failing_path, uint64_t position, uint64_t byte_count) {
+    disk_.SetReadFault([=](const std::string& path, uint64_t offset, uint64_t size) {
+      return path == failing_path && offset < position + byte_count && position < offset + size;
+    });
+  }
+
+  SalvageResult SalvageFiles() {
+    const auto ignore_record = [](RecordLocation, std::string_view) { return absl::OkStatus(); };
+    return SalvageLog(disk_, "/data/wal", ignore_record).value();
+  }
+
+  static constexpr uint64_t kFirstFileBytes = 68 * kKiB - kFileHeaderBytes;  // Of its batches.
+  CheckedLog checked_{1, 64 * kKiB};
+  simulation::SimulatedDisk& disk_ = checked_.node().disk();
+  std::vector<std::string> paths_;
+  uint64_t end_position_ = 0;  // Of the marker in the second file.
+  DiskImage image_;
+};
+
+TEST_F(WalEndDamageTest, UnreadableBlockWithoutRecordsHidesNoBatch) {
+  FailReads(paths_[2], 0, kDeviceBlockBytes);
+  EXPECT_FALSE(SalvageFiles().is_end_unreadable);
+  FailReads(paths_[1], end_position_, kDeviceBlockBytes);
+  EXPECT_FALSE(SalvageFiles().is_end_unreadable);
+  EXPECT_EQ(SalvageFiles().end_offset, checked_.confirmed_offset());
+
+  FailReads(paths_[1], end_position_, 2 * kDeviceBlockBytes);
+  EXPECT_TRUE(SalvageFiles().is_end_unreadable);
+  FailReads(paths_[1], 0, 1 * kMiB);
+  EXPECT_TRUE(SalvageFiles().is_end_unreadable);
+}
+
+TEST_F(WalEndDamageTest, DestroyedLastFileLeavesTheEndUnconfirmedAfterARepair) {
+  EXPECT_FALSE(SalvageFiles().is_end_unconfirmed);
+  std::vector<DiskImage> images(3, image_);
+  images[0].files.erase(paths_[1]);
+  images[1].files.at(paths_[1]).clear();
+  std::ranges::fill(images[2].files.at(paths_[1]), '\0');
+  for (size_t index = 0; index < images.size(); ++index) {
+    SCOPED_TRACE(testing::Message() << "image " << index);
+    RestoreImage(images[index]);
+    EXPECT_TRUE(SalvageFiles().is_end_unconfirmed);
+    ASSERT_EQ(RepairLog(checked_.node().runtime(), "/data/wal"), absl::OkStatus());
+    EXPECT_TRUE(SalvageFiles().is_end_unconfirmed);
+  }
+}
+
+TEST_F(WalEndDamageTest, FileThatIsTruncatedBetweenBatchesLeavesTheEndUnconfirmed) {
+  image_.files.at(paths_[1]).resize(end_position_ - kDeviceBlockBytes);
+  RestoreImage(image_);
+  EXPECT_TRUE(SalvageFiles().is_end_unconfirmed);
+}
+
 }  // namespace
 }  // namespace nyala::wal
