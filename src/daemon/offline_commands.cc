@@ -13,6 +13,7 @@
 #include "base/check.h"
 #include "daemon/offline_documents.h"
 #include "daemon/process_resources.h"
+#include "replication/quarantine.h"
 #include "runtime/posix/posix_file_system.h"
 #include "schema/column_batch.h"
 #include "schema/row.h"
@@ -146,6 +147,14 @@ std::vector<storage::ClosedKeyRange> ReadKeyRanges() {
   return ranges;
 }
 
+// A replica does not store the factor, which is odd. A forced recovery leaves one voter, and the
+// repair may not have added the others, so a rebuilt tablet gets at least the default.
+size_t InferReplicationFactor(const tserver::OfflineReplica& replica) {
+  constexpr size_t kMinRebuiltReplicationFactor = 3;
+  const bool is_rebuilt = replication::HasRecoveryGap(0, replica.log_end.last_entry_id.index);
+  return std::max(replica.voter_count | 1, is_rebuilt ? kMinRebuiltReplicationFactor : 1);
+}
+
 absl::Status ExportReplica(FileSystem& file_system, const OfflineCommand& command) {
   const std::vector<storage::ClosedKeyRange> ranges = ReadKeyRanges();
   const std::string& path = command.directory;
@@ -168,7 +177,7 @@ absl::Status ExportReplica(FileSystem& file_system, const OfflineCommand& comman
   }
   NYALA_RETURN_IF_ERROR(WriteLine(DescribeReplica(tablet, replica.log_end)));
   Json definition = DescribeTable(*tablet.table);
-  definition["replication_factor"] = replica.voter_count | 1;  // It must be odd.
+  definition["replication_factor"] = InferReplicationFactor(replica);
   NYALA_RETURN_IF_ERROR(WriteLine(definition));
 
   const schema::Schema& schema = *tablet.table->schema();

@@ -75,6 +75,7 @@ Json DescribeReplica(const tserver::OfflineTablet& tablet, const tserver::Offlin
           {"last_index", log_end.last_entry_id.index},
           {"last_timestamp", log_end.last_timestamp},
           {"last_write_timestamp", tablet.last_write_timestamp},
+          {"last_write_time", schema::FormatInstant(tablet.last_write_timestamp)},
           {"last_time", schema::FormatInstant(log_end.last_timestamp)},
           {"unconfirmed_command_count", log_end.unconfirmed_command_count},
           {"missing_entry_count", log_end.missing_entry_count},

@@ -11,6 +11,7 @@ import pyarrow as pa
 import pyarrow.parquet
 import pytest
 
+from nyala.files.replica_export import RECOVERY_GAP
 from nyala.local.cluster import LocalCluster, LocalClusterOptions
 from support.damage import overwrite_bytes, quarantine_data_directory
 from support.load import wait_until
@@ -230,6 +231,41 @@ def test_lagging_replica_completes_another_only_on_request(
     assert not path.exists()
     export_replica(*arguments, "--include-stale")
     assert read_payloads(path).keys() == set(range(-1, FLUSHED_ROW_COUNT))
+
+
+@pytest.mark.parametrize(
+    ("write_time_difference", "is_rebuilt", "expected_cause"),
+    [(1, False, "has no write after"), (-1, True, "rebuilt by a forced recovery")],
+)
+def test_replica_with_a_later_entry_may_still_lack_writes(
+    source, export_replica, run_nyala, tmp_path, write_time_difference, is_rebuilt, expected_cause
+):
+    report = json.loads(export_replica(source.directory, "blob", "--json")[0])
+    earlier_report = report | {
+        "last_term": report["last_term"] - 1,
+        # Relative to this index, the replica has passed a forced recovery.
+        "last_index": report["last_index"] - is_rebuilt * RECOVERY_GAP,
+        "last_write_timestamp": report["last_write_timestamp"] + write_time_difference,
+    }
+    (tmp_path / "report.json").write_text(json.dumps(earlier_report))
+    command = ["replica", "export", report["directory"], report["tablet_id"]]
+    command += [tmp_path / "second.parquet", "--within", tmp_path / "report.json"]
+    assert expected_cause in run_nyala(*command, exit_code=1).stderr
+    run_nyala(*command, "--include-stale")
+
+
+def test_log_file_that_is_missing_before_a_spare_is_reported(
+    source, copy_directory, export_replica
+):
+    directory = copy_directory(source.directory)
+    for path in list(directory.glob("current/log/*.wal")):
+        contents = path.read_bytes()
+        if contents[24:32] != contents[512:520]:  # A spare has no batch with the file's salt.
+            path.unlink()
+    last_path = max(directory.glob("current/log/*.wal"))
+    last_path.with_stem(f"{int(last_path.stem) + 2:012}").touch()
+    output, _ = export_replica(directory, "blob", exit_code=1)
+    assert "The end of the log is damaged" in output
 
 
 def test_export_ends_at_a_lost_log_entry(source, copy_directory, export_replica):

@@ -6,6 +6,7 @@ from random import Random
 import pyarrow as pa
 import pyarrow.parquet
 
+from nyala.files.parquet_source import DEFINITION_METADATA_KEY
 from support.damage import overwrite_bytes
 from support.load import wait_until, wait_until_healthy
 
@@ -118,10 +119,13 @@ def test_exports_have_the_rows_of_survivors_whose_damage_partly_overlaps(
     cluster.kill(source.address)
     exported = {}
     output_path = tmp_path / "rows.parquet"
-    for directory in (source.data_directory / "current", retained_directory):
+    # The rebuilt replica has fewer voters than its table's replication factor.
+    for directory, factor in ((source.data_directory / "current", 3), (retained_directory, 5)):
         arguments = ["replica", "export", directory, tablet_id, output_path, "--json"]
         assert json.loads(run_nyala(*arguments, masters="", exit_code=1).stdout)["skipped_ranges"]
         exported |= read_payloads(output_path)
+        metadata = pyarrow.parquet.read_schema(output_path).metadata
+        assert json.loads(metadata[DEFINITION_METADATA_KEY])["replication_factor"] == factor
     assert exported.keys() >= set(range(40, 100))
     assert all(payload == payloads[id] for id, payload in exported.items())
 

@@ -12,7 +12,12 @@ import click
 from nyala.cli.options import json_option
 from nyala.cli.output import escape_control_characters, print_json, print_table
 from nyala.cli.rows import format_row_count
-from nyala.files.replica_export import Report, export_replica, list_replicas
+from nyala.files.replica_export import (
+    Report,
+    count_forced_recoveries,
+    export_replica,
+    list_replicas,
+)
 
 MAX_PRINTED_RANGE_COUNT = 100
 MAX_PRINTED_COLUMN_COUNT = 4
@@ -42,7 +47,17 @@ def print_replicas(data_directory: Path, as_json: bool) -> None:
         print_json(listing)
         return
     print_table(
-        ["Directory", "Tablet", "Table", "Columns", "Partition", "Term", "Index", "Time", "Notes"],
+        [
+            "Directory",
+            "Tablet",
+            "Table",
+            "Columns",
+            "Partition",
+            "Term",
+            "Index",
+            "Last write",
+            "Notes",
+        ],
         map(_format_replica, listing["replicas"]),
     )
     for problem in listing["problems"]:
@@ -155,6 +170,7 @@ def _format_replica(replica: Report) -> list[object]:
     notes = {
         "dropped": replica["is_dropped"],
         f"split into {_format_child_ids(replica)}": replica["child_tablet_ids"],
+        "rebuilt by a forced recovery": count_forced_recoveries(replica),
         "no rows": replica["has_released_rows"],
         f"lacks {replica['missing_entry_count']} later entries": replica["missing_entry_count"],
         "the log's end is damaged": not replica["is_log_end_known"],
@@ -163,7 +179,8 @@ def _format_replica(replica: Report) -> list[object]:
         *(replica[name] for name in ("directory", "tablet_id", "table_id")),
         ", ".join(column_names),
         partition,
-        *(replica[name] for name in ("last_term", "last_index", "last_time")),
+        *(replica[name] for name in ("last_term", "last_index")),
+        replica["last_write_time"] if replica["last_write_timestamp"] else "none",
         "; ".join(note for note, applies in notes.items() if applies),
     ]
 
@@ -177,6 +194,12 @@ def _format_report(report: Report, includes_stale: bool) -> Iterator[str]:
         f"Exported {format_row_count(report['row_count'])} of tablet {report['tablet_id']}, as of "
         f"{report['last_time']} (term {report['last_term']}, index {report['last_index']})."
     )
+    if count_forced_recoveries(report):
+        yield (
+            "A forced recovery has rebuilt the tablet, so a replica from before it may have writes "
+            "that this one lacks."
+        )
+    yield f"`nyala table import --create` uses replication factor {report['replication_factor']}."
     if child_ids := _format_child_ids(report):
         yield f"The tablet was split. Later writes are only in tablets {child_ids}."
     if count := report["tombstone_count"]:

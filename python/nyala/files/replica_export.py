@@ -24,6 +24,7 @@ Report = dict[str, Any]
 KeyRange = dict[str, Any]
 
 BUFFER_ALIGNMENT = 16
+RECOVERY_GAP = 2**32  # A forced recovery adds this to the term and to the index.
 ALL_KEYS = {"first_key": None, "last_key": None, "encoded_first_key": "", "encoded_last_key": ""}
 
 
@@ -54,24 +55,38 @@ def export_replica(
         )
         if earlier_report:
             _check_can_complete(report, earlier_report, should_include_stale)
-        report |= _write_rows(output, _complete_definition(_read_document(output)), temporary_path)
+        definition = _complete_definition(_read_document(output))
+        report["replication_factor"] = definition["replication_factor"]
+        report |= _write_rows(output, definition, temporary_path)
     return report | {"skipped_ranges": list(_intersect_ranges(report["skipped_ranges"], ranges))}
+
+
+def count_forced_recoveries(report: Report) -> int:
+    last_index: int = report["last_index"]
+    return round(last_index / RECOVERY_GAP)
 
 
 def _check_can_complete(report: Report, earlier: Report, should_include_stale: bool) -> None:
     if report["tablet_id"] != earlier["tablet_id"]:
         raise InvalidArgument(f"the report of --within is for tablet {earlier['tablet_id']}")
+    # An election or a forced recovery raises the term and the index without changing a row.
+    if should_include_stale or report["last_write_timestamp"] == earlier["last_write_timestamp"]:
+        return
     last_entry, earlier_entry = (
         (each["last_term"], each["last_index"]) for each in (report, earlier)
     )
-    # An election or a forced recovery raises the term and the index without changing a row.
-    has_same_writes = report["last_write_timestamp"] == earlier["last_write_timestamp"]
-    if last_entry < earlier_entry and not has_same_writes and not should_include_stale:
-        raise InvalidArgument(
-            f"this replica ends at (term, index) {last_entry}, before that of --within at "
-            f"{earlier_entry}, so it may have rows that were changed or deleted since; "
-            "--include-stale exports them anyway"
-        )
+    if last_entry < earlier_entry:
+        cause = f"ends at (term, index) {last_entry}, before that of --within at {earlier_entry}"
+    elif report["last_write_timestamp"] < earlier["last_write_timestamp"]:
+        cause = f"has no write after {report['last_write_time']}, unlike that of --within"
+    elif count_forced_recoveries(report) != count_forced_recoveries(earlier):
+        cause = "was rebuilt by a forced recovery, which may have lost writes of that of --within"
+    else:
+        return
+    raise InvalidArgument(
+        f"this replica {cause}, so it may have rows that were changed or deleted since; "
+        "--include-stale exports them anyway"
+    )
 
 
 def _intersect_ranges(left: Sequence[KeyRange], right: Sequence[KeyRange]) -> Iterator[KeyRange]:

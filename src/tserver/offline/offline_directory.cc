@@ -71,6 +71,18 @@ absl::StatusOr<std::vector<CommittedCommand>> ListCommandsAfterGap(
   return commands;
 }
 
+size_t CountVoters(const replication::RecoveredReplica& replica) {
+  proto::Configuration configuration = replica.checkpoint->configuration();
+  for (const raft::Entry& entry : replica.entries) {
+    if (entry.type != raft::EntryType::kConfiguration) continue;
+    ByteReader reader(entry.payload.view());
+    configuration = replication::ToProto(raft::DecodeConfiguration(reader));
+  }
+  return std::ranges::count_if(configuration.members(), [](const proto::Member& member) {
+    return member.role() == proto::Member::VOTER || member.role() == proto::Member::INCOMING;
+  });
+}
+
 }  // namespace
 
 OfflineDirectory::OfflineDirectory(FileSystem& file_system, std::string path)
@@ -144,10 +156,7 @@ absl::StatusOr<OfflineReplica> OfflineDirectory::ReadReplica(TabletId tablet_id)
   replica.log_end.unconfirmed_command_count = std::ranges::count_if(
       replica.commands,
       [&](const CommittedCommand& command) { return command.index > recovered.GetCommitIndex(); });
-  replica.voter_count = std::ranges::count_if(
-      recovered.checkpoint->configuration().members(), [](const proto::Member& member) {
-        return member.role() == proto::Member::VOTER || member.role() == proto::Member::INCOMING;
-      });
+  replica.voter_count = CountVoters(recovered);
   if (replica.log_end.missing_entry_count > 0) {
     NYALA_ASSIGN_OR_RETURN(
         replica.commands_after_gap,
@@ -188,7 +197,7 @@ OfflineLogEnd OfflineDirectory::DescribeLogEnd(TabletId tablet_id) {
   // A later record has verified each replica of the current log that `damaged` does not list. One
   // that only a replaced log has is in `pools`.
   const bool is_verified = state == damaged.end() && !log_.pools.contains(tablet_id);
-  end.is_end_known = !log_.files.is_end_unreadable && (log_.is_damage_known || is_verified);
+  end.is_end_known = !MayLackLogEnd() && (log_.is_damage_known || is_verified);
   return end;
 }
 

@@ -31,7 +31,7 @@ struct OfflineReplica {
   // The intact ones after `log_end`, by index. A lost record may have replaced them.
   std::vector<replication::CommittedCommand> commands_after_gap;
   OfflineLogEnd log_end;
-  size_t voter_count = 0;  // At the checkpoint.
+  size_t voter_count = 0;  // In its last configuration.
 };
 
 // All methods block. The file system must outlive this object and the replicas that it returns.
@@ -48,7 +48,7 @@ class OfflineDirectory {
   std::set<TabletId> ListTabletIds();
 
   // Whether damage may have removed every record of a further tablet.
-  bool MayLackTablets() const { return !log_.is_damage_known || log_.files.is_end_unreadable; }
+  bool MayLackTablets() const { return !log_.is_damage_known || MayLackLogEnd(); }
 
   // Gives NotFound for an unknown tablet, and DataLoss if its checkpoint is lost.
   absl::StatusOr<OfflineReplica> ReadReplica(TabletId tablet_id);
@@ -56,6 +56,9 @@ class OfflineDirectory {
  private:
   OfflineDirectory(FileSystem& file_system, std::string path);
 
+  bool MayLackLogEnd() const {
+    return log_.files.is_end_unreadable || log_.files.is_end_unconfirmed;
+  }
   absl::Status ReadManifest(File& file);
   replication::Snapshot MakeSnapshot(const proto::Checkpoint& checkpoint);
   OfflineLogEnd DescribeLogEnd(TabletId tablet_id);
