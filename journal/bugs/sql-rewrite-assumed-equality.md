@@ -15,3 +15,5 @@
 **Cost.** Those statements push less down.
 
 **Wrong guess.** That a list of literals rounds the column in the same way. DuckDB keeps the column's scale there, and fails if a literal does not fit.
+
+**Review.** An independent model tester found the same rounding in `(price, id) > (1.005, 5)`, with `sql_row_comparison_of_wide_decimal_differs`. A row comparison now has the same check.

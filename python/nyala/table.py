@@ -379,6 +379,8 @@ class Table(WriteOperations[WriteResult]):
                 names = description.primary_key
             return [description.codecs[name].encode(key[name]) for name in names]
 
+        # The request has only values, and key columns may have exchanged their names.
+        self._fetch_newer_version(self._get_version(), remaining, remaining.seconds)
         values = self._call_with_version(encode_key, remaining)
         self._native.split_tablets([values], remaining.seconds)
 

@@ -76,6 +76,17 @@ def test_invalid_key_is_refused(table, key):
     assert len(table.list_tablets()) == 4
 
 
+def test_stale_client_splits_by_the_current_names(shared_cluster, client, table_name):
+    schema = pa.schema([("origin", pa.int64()), ("target", pa.int64())])
+    table = client.create_table(table_name, schema, schema.names)
+    key = {"origin": 1, "target": 2}
+    with shared_cluster.connect() as other_client:
+        stale_table = other_client.open_table(table_name)
+        table.alter(rename_columns={"origin": "target", "target": "origin"})
+        stale_table.split_tablet(key)
+    assert list_bounds(table) == [(None, key), (key, None)]
+
+
 def test_key_without_a_range_is_refused(table):
     table.alter(drop_ranges=[(500, None)])
     with pytest.raises(nyala.InvalidArgument, match="range"):

@@ -6,7 +6,9 @@ import json
 import random
 import signal
 from collections import Counter
-from datetime import timedelta
+from datetime import datetime, timedelta
+from decimal import Decimal
+from zoneinfo import ZoneInfo
 
 import pyarrow as pa
 import pytest
@@ -192,6 +194,30 @@ def test_closing_the_client_ends_the_stream(shared_cluster, table):
         stream = other_client.open_table(table.name).stream_changes()
     with pytest.raises(nyala.Error, match="closed"):
         stream.read_batch()
+
+
+@pytest.mark.parametrize(
+    "key",
+    [
+        {"data": b"\xff\x00"},
+        {"time": datetime(2027, 1, 1, tzinfo=ZoneInfo("Europe/Oslo")), "price": Decimal("1.50")},
+    ],
+)
+def test_command_spells_a_dropped_bound_like_a_key(client, table_name, run_nyala, key):
+    names, values = list(key), tuple(key.values())
+    bound = values if len(values) > 1 else values[0]
+    schema = pa.Table.from_pylist([key]).schema
+    table = client.create_table(
+        table_name, schema, names, range_columns=names, range_splits=[bound]
+    )
+    options = ["--start-timestamp", table.insert([key]).timestamp - 1]
+    table.alter(drop_ranges=[(None, bound)])
+    options += ["--until-timestamp", table.get_snapshot_timestamp()]
+    drop, row = map(
+        json.loads, run_nyala("table", "changes", table_name, *options).stdout.splitlines()
+    )
+    expected = [row[name] for name in names]
+    assert drop["_dropped_range"] == [None, expected if len(names) > 1 else expected[0]]
 
 
 def test_command_continues_from_its_cursor_file(table, run_nyala, tmp_path):

@@ -33,7 +33,12 @@ PAYMENTS = pa.table(
         "price": pa.array([Decimal(10)] * 3, pa.decimal128(10, 2)),
     }
 )
+PRICES = pa.table(
+    {"id": range(3), "price": list(map(Decimal, ["1", "1.01", "1.02"]))},
+    pa.schema([("id", pa.int64()), pa.field("price", pa.decimal128(38, 2), nullable=False)]),
+)
 EXTRA_TABLES = {
+    "prices": PRICES,
     "measurements": MEASUREMENTS,
     "visits": VISITS,
     "logins": LOGINS,
@@ -157,6 +162,7 @@ def test_random_nested_statements(engines, seed):
         "SELECT id FROM payments WHERE amount IN (SELECT sum(price) FROM payments)",
         "SELECT id FROM payments WHERE amount NOT IN (SELECT sum(price) FROM payments)",
         "SELECT id FROM payments WHERE rate IN (SELECT id FROM payments)",
+        "SELECT id FROM prices WHERE (price, id) > (1.005, 5)",
         "WITH visits AS (FROM main.visits WHERE id < 2) "
         "SELECT count(*) FROM measurements JOIN query_table('visits') USING (id)",
         "WITH visits AS (FROM main.visits WHERE id < 2) "

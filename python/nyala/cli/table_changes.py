@@ -1,16 +1,17 @@
 """The command that follows a table's changes."""
 
-import json
 import sys
 from pathlib import Path
+from typing import Any
 
 import click
+import pyarrow as pa
 
 from nyala.change_stream import MAX_TIMESTAMP, ChangeBatch
 from nyala.cli.options import client_option
 from nyala.client import Client
 from nyala.durable_files import create_replacement
-from nyala.files.formatting import format_json_objects
+from nyala.files.formatting import format_as_json, format_json_objects
 
 timestamp_type = click.IntRange(1, MAX_TIMESTAMP)
 
@@ -60,10 +61,22 @@ def _store_cursor(cursor: bytes, path: Path | None) -> None:
 
 
 def _format_lines(batch: ChangeBatch) -> list[str]:
+    fields = list(map(batch.description.schema.field, batch.description.range_columns))
     lines = [
-        json.dumps(
-            {"_dropped_range": [drop.lower, drop.upper], "_timestamp": drop.timestamp}, default=str
-        )
-        for drop in batch.dropped_ranges
+        f'{{"_dropped_range": [{_format_bound(lower, fields)}, {_format_bound(upper, fields)}], '
+        f'"_timestamp": {timestamp}}}'
+        for lower, upper, timestamp in batch.dropped_ranges
     ]
     return lines + format_json_objects(batch.rows).to_pylist() if batch.rows.num_rows else lines
+
+
+def _format_bound(bound: Any, fields: list[pa.Field]) -> str:
+    """Spells the values as in the rows."""
+    if bound is None:
+        return "null"
+    values = bound if len(fields) > 1 else [bound]
+    texts = [
+        format_as_json(pa.array([value], field.type))[0].as_py()
+        for value, field in zip(values, fields, strict=False)
+    ]
+    return f"[{', '.join(texts)}]" if len(fields) > 1 else str(texts[0])

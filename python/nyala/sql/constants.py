@@ -54,7 +54,10 @@ def check_comparable(column_type: pa.DataType, values: pa.Array) -> None:
 
 
 def check_common_type(left_type: pa.DataType, right_type: pa.DataType) -> None:
-    """Raises Untranslatable if `IN (subquery)` gives up fractional digits of either type."""
+    """Raises Untranslatable if the common type gives up fractional digits of either type.
+
+    DuckDB converts to it for `IN (subquery)`, and in the comparison of two rows.
+    """
     if not (is_exact_number(left_type) and is_exact_number(right_type)):
         return
     whole_digit_counts, scales = zip(*map(_count_digits, (left_type, right_type)), strict=True)

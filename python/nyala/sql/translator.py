@@ -190,6 +190,7 @@ class Translator:
             constant = self.constants.evaluate_operands(operand, [bound])
             if constant.null_count:
                 raise Untranslatable
+            check_common_type(operand.type, constant.type)
             comparisons.append(
                 {
                     each: conditions.compare_with_constant(operand, each, constant, orders_nan=True)
