@@ -15,8 +15,9 @@ constexpr Duration kRetryTimeout = 1s;
 
 class ZeroFillingExtent final : public Extent {
  public:
-  ZeroFillingExtent(ExtentRef extent, const Clock& clock)
-      : extent_(std::move(extent)), clock_(clock) {}
+  ZeroFillingExtent(ExtentRef extent, const Clock& clock,
+                    std::shared_ptr<std::atomic<bool>> has_filled_block)
+      : extent_(std::move(extent)), clock_(clock), has_filled_block_(std::move(has_filled_block)) {}
 
   const ExtentLocation& location() const override { return extent_->location(); }
 
@@ -42,17 +43,20 @@ class ZeroFillingExtent final : public Extent {
       if (clock_.GetMonotonicTime() >= deadline) break;
     }
     std::ranges::fill(target, 0);
+    if (has_filled_block_) *has_filled_block_ = true;
     return absl::OkStatus();
   }
 
   const ExtentRef extent_;
   const Clock& clock_;
+  const std::shared_ptr<std::atomic<bool>> has_filled_block_;
 };
 
 }  // namespace
 
-ExtentRef MakeZeroFillingExtent(ExtentRef extent, const Clock& clock) {
-  return std::make_shared<ZeroFillingExtent>(std::move(extent), clock);
+ExtentRef MakeZeroFillingExtent(ExtentRef extent, const Clock& clock,
+                                std::shared_ptr<std::atomic<bool>> has_filled_block) {
+  return std::make_shared<ZeroFillingExtent>(std::move(extent), clock, std::move(has_filled_block));
 }
 
 }  // namespace nyala::storage

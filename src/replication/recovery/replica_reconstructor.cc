@@ -81,12 +81,25 @@ void ReplicaReconstructor::MergeSnapshots() {
   Attempt& attempt = attempts_.front();
   HostedReplica* replica = replicas_.FindReplica(TabletId(attempt.request.record.tablet_id()));
   if (replica == nullptr) return FinishAttempt(absl::AbortedError("the replica was deleted"));
+  attempt.has_read_error = std::make_shared<std::atomic<bool>>(false);
+  attempt.snapshots.front().extents = attempt.request.snapshot.extents;
   for (storage::ExtentRef& extent : attempt.snapshots.front().extents) {
-    extent = storage::MakeZeroFillingExtent(extent, environment_.runtime.clock);
+    extent =
+        storage::MakeZeroFillingExtent(extent, environment_.runtime.clock, attempt.has_read_error);
   }
   ComputeOnWorker(environment_.runtime.scheduler, SchedulingGroup::kRepair,
                   replica->GetStateMachine().PrepareReconstruction(attempt.snapshots),
-                  std::bind_front(&ReplicaReconstructor::FinishAttempt, this));
+                  std::bind_front(&ReplicaReconstructor::OnMerged, this));
+}
+
+void ReplicaReconstructor::OnMerged(absl::StatusOr<Snapshot> snapshot) {
+  const Attempt& attempt = attempts_.front();
+  if (snapshot.ok() || !*attempt.has_read_error ||
+      environment_.GetTime() >= attempt.retry_deadline) {
+    return FinishAttempt(std::move(snapshot));
+  }
+  environment_.runtime.executor.ScheduleTimer(environment_.GetTime() + kRetryDelay,
+                                              [this] { MergeSnapshots(); });
 }
 
 void ReplicaReconstructor::FinishAttempt(absl::StatusOr<Snapshot> snapshot) {

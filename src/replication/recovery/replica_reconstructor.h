@@ -1,7 +1,9 @@
 // Replaces the damaged rows of a forced recovery's source with those of the other survivors.
 #pragma once
 
+#include <atomic>
 #include <deque>
+#include <memory>
 #include <vector>
 
 #include "replication/copy/copy_download.h"
@@ -30,12 +32,14 @@ class ReplicaReconstructor {
     Request request;  // `survivors` lists those that are still to be downloaded.
     MonotonicTime retry_deadline;
     std::vector<Snapshot> snapshots;
+    std::shared_ptr<std::atomic<bool>> has_read_error;  // In the last merge, on `request.snapshot`.
   };
 
   // The steps of the first of `attempts_`, in order.
   void DownloadNextSurvivor();
   void OnDownloaded(bool may_retry, const absl::StatusOr<DownloadedCopy>& copy);
   void MergeSnapshots();
+  void OnMerged(absl::StatusOr<Snapshot> snapshot);
   void FinishAttempt(absl::StatusOr<Snapshot> snapshot);
 
   ReplicaSet& replicas_;

@@ -112,7 +112,7 @@ class DamagedSurvivorTest : public SimulatedClusterFixture,
 
   // Both survivors have long been corrupt. For the first 20 s of the recovery, one of them cannot
   // read the rows that the other one lacks.
-  void LoseMajorityWithTransientReadError(bool is_on_source) {
+  void LoseMajorityWithTransientReadError(bool is_on_source, Duration error_duration = 20s) {
     constexpr uint64_t kDamagedOffsets[] = {50'000, 150'000};
     LoseMajority(/*replication_factor=*/5);
     for (const size_t index : {0, 1}) {
@@ -122,7 +122,7 @@ class DamagedSurvivorTest : public SimulatedClusterFixture,
     const size_t index = is_on_source ? 0 : 1;
     MakeByteUnreadable(survivors_[index], kDamagedOffsets[1 - index]);
     world().events().ScheduleAfter(
-        20s, [this, index] { GetNode(survivors_[index]).disk().SetReadFault(nullptr); });
+        error_duration, [this, index] { GetNode(survivors_[index]).disk().SetReadFault(nullptr); });
   }
 
   // Leaves two survivors, of which only the first has the last write. With
@@ -255,9 +255,18 @@ TEST_P(DamagedSurvivorTest, JoinOutlastsATransientReadErrorOnTheOtherSurvivor) {
   EXPECT_TRUE(client().ScanSorted().value() == rows_);
 }
 
-TEST_P(DamagedSurvivorTest, JoinThatATransientReadErrorDefeatsChangesNoFile) {
+TEST_P(DamagedSurvivorTest, JoinOutlastsATransientReadErrorOnTheSource) {
   LoseMajorityWithTransientReadError(/*is_on_source=*/true);
   const TabletRecoveryResult result = RecoverTablet();
+  ASSERT_EQ(result.refusal, "");
+  ASSERT_EQ(result.survivor_address, survivors_[0]);
+  EXPECT_FALSE(result.is_corrupt);
+  EXPECT_TRUE(client().ScanSorted().value() == rows_);
+}
+
+TEST_P(DamagedSurvivorTest, JoinThatALongReadErrorDefeatsChangesNoFile) {
+  LoseMajorityWithTransientReadError(/*is_on_source=*/true, /*error_duration=*/50s);
+  const TabletRecoveryResult result = RecoverTablet(/*max_attempt_count=*/70);
   ASSERT_EQ(result.refusal, "");
   ASSERT_EQ(result.survivor_address, survivors_[0]);
   EXPECT_TRUE(result.is_corrupt);
