@@ -257,7 +257,7 @@ class LogSalvager {
     uint64_t first_sequence = UINT64_MAX;
     uint64_t last_sequence = 0;
     for (const SurveyedFile& file : used_files) {
-      if (file.identity.sequence < last_sequence) options_.on_gap();
+      if (file.identity.sequence < last_sequence) options_.on_gap(result_.end_offset);
       last_sequence = file.identity.sequence;
       first_sequence = std::min(first_sequence, last_sequence);
       NYALA_ASSIGN_OR_RETURN(auto scanner, FileScanner::Open(directory, last_sequence, kMode));
@@ -283,7 +283,7 @@ class LogSalvager {
   absl::Status SalvageFile(FileScanner& scanner, const SurveyedFile& file) {
     NYALA_RETURN_IF_ERROR(CorrectBatches(scanner, file, bit_search_).status());
     if (result_.end_offset != 0 && result_.end_offset != file.identity.start_offset) {
-      options_.on_gap();
+      options_.on_gap(result_.end_offset);
     }
     result_.end_offset = file.identity.start_offset;
     uint64_t position = kFileHeaderBytes;
@@ -342,7 +342,7 @@ class LogSalvager {
       const std::string_view record = region.substr(index, kRecordHeaderBytes + size);
       const LogOffset offset = result_.end_offset + index;
       if (size != 0 && IsRecordValid(record, salt, offset)) {
-        if (index != expected_index) options_.on_gap();
+        if (index != expected_index) options_.on_gap(result_.end_offset + expected_index);
         const std::string_view contents = record.substr(kRecordHeaderBytes);
         if (!IsPadding(contents)) NYALA_RETURN_IF_ERROR(visit_record_({offset, size}, contents));
         expected_index = index += record.size();
@@ -355,7 +355,7 @@ class LogSalvager {
         ++index;
       }
     }
-    if (expected_index != region.size()) options_.on_gap();
+    if (expected_index != region.size()) options_.on_gap(result_.end_offset + expected_index);
     return absl::OkStatus();
   }
 

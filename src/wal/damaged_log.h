@@ -23,8 +23,9 @@ absl::Status ConfirmLogEnd(FileSystem& file_system, const std::string& directory
 struct SalvageOptions {
   // Also visits the intact records of a last batch that may never have been synced.
   bool includes_torn_batch = true;
-  // Called at each point of the sequence of records where synced ones are missing.
-  std::function<void()> on_gap = [] {};
+  // Called at each point of the sequence of records where synced ones are missing, with the offset
+  // from which they are.
+  std::function<void(LogOffset)> on_gap = [](LogOffset /*offset*/) {};
 };
 
 struct SalvageResult {

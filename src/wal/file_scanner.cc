@@ -14,7 +14,14 @@ absl::StatusOr<FileScanner> FileScanner::Open(const LogDirectory& directory, uin
   FileScanner scanner;
   scanner.mode_ = mode;
   const OpenMode open_mode = mode == Mode::kStrict ? OpenMode::kReadWrite : OpenMode::kReadOnly;
-  NYALA_ASSIGN_OR_RETURN(scanner.file_, directory.OpenFile(sequence, open_mode));
+  absl::StatusOr<std::unique_ptr<File>> file = directory.OpenFile(sequence, open_mode);
+  if (absl::IsDataLoss(file.status())) {
+    if (mode == Mode::kStrict) return absl::UnavailableError(file.status().message());
+    // It reads as empty. Its size is unknown, so it may have blocks after the first.
+    scanner.unreadable_positions_ = {0, kDeviceBlockBytes};
+    return scanner;
+  }
+  NYALA_ASSIGN_OR_RETURN(scanner.file_, std::move(file));
   NYALA_ASSIGN_OR_RETURN(scanner.file_bytes_, scanner.file_->GetSize());
   if (mode == Mode::kSalvage) NYALA_RETURN_IF_ERROR(scanner.ReadRange(0, UINT64_MAX).status());
   return scanner;

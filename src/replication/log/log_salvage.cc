@@ -48,8 +48,8 @@ class GapTolerantReplay {
  public:
   explicit GapTolerantReplay(SalvageMode mode) : mode_(mode) {}
 
-  void AddGap() {
-    if (!has_gap_ || has_summary_after_gap_) unknown_offset_ = end_offset_;
+  void AddGap(wal::LogOffset offset) {
+    if (!has_gap_ || has_summary_after_gap_) unknown_offset_ = offset;
     has_gap_ = has_gap_after_shared_state_ = true;
     has_summary_after_gap_ = false;
     contiguous_offset_ = UINT64_MAX;
@@ -356,14 +356,15 @@ absl::StatusOr<SalvagedLog> SalvageReplicas(FileSystem& file_system,
                                             const std::string& log_directory, SalvageMode mode,
                                             const CheckpointPredicate& has_missing_extent) {
   GapTolerantReplay replay(mode);
-  NYALA_ASSIGN_OR_RETURN(const wal::SalvageResult files,
-                         wal::SalvageLog(file_system, log_directory,
-                                         std::bind_front(&GapTolerantReplay::AddRecord, &replay),
-                                         {.includes_torn_batch = mode == SalvageMode::kAllEntries,
-                                          .on_gap = [&] { replay.AddGap(); }}));
+  NYALA_ASSIGN_OR_RETURN(
+      const wal::SalvageResult files,
+      wal::SalvageLog(file_system, log_directory,
+                      std::bind_front(&GapTolerantReplay::AddRecord, &replay),
+                      {.includes_torn_batch = mode == SalvageMode::kAllEntries,
+                       .on_gap = std::bind_front(&GapTolerantReplay::AddGap, &replay)}));
   NYALA_RETURN_IF_ERROR(replay.AddTailSummary(files));
   // A rebuilt or retained log has its identity in its last record.
-  if (!replay.has_identity()) replay.AddGap();
+  if (!replay.has_identity()) replay.AddGap(files.end_offset);
   if (has_missing_extent) replay.CheckExtents(has_missing_extent, files.unreadable_block_count > 0);
   return std::move(replay).Finish(files);
 }

@@ -6,6 +6,7 @@
 #include "replication/entry_coding.h"
 #include "replication/log/damaged_logs.h"
 #include "replication/log/log_record.h"
+#include "replication/log/tail_summary.h"
 #include "simulation/runtime/simulated_world.h"
 #include "wal/log_builder.h"
 
@@ -124,6 +125,33 @@ TEST(LogSalvageTest, RewrittenEntryKeepsTheIntactLaterOnes) {
 TEST(LogSalvageTest, LogWithoutAnIdentityHasLostItsEnd) {
   EXPECT_FALSE(SalvageRecords({MakeCheckpoint(1, 1), MakeEntry(2)}).is_damage_known);
   EXPECT_TRUE(SalvageRecords({MakeCheckpoint(1, 1), MakeEntry(2), MakeIdentity()}).is_damage_known);
+}
+
+// Padding separates the tail summary's start offset from the last intact record.
+TEST(LogSalvageTest, TailSummaryCoversTheFirstRecordAfterItsStart) {
+  simulation::SimulatedWorld world(/*seed=*/1);
+  simulation::SimulatedNode& node = world.AddNode("node");
+  const auto ignore_record = [](wal::RecordLocation, std::string_view) { return absl::OkStatus(); };
+  wal::WriteAheadLog& log =
+      node.Own(wal::WriteAheadLog::Open(node.runtime(), {.directory = "/log"}, ignore_record, [] {
+               }).value());
+  log.Append({MakeIdentity()});
+  log.Append({MakeCheckpoint(1, 1)});
+  log.RequestSync();
+  world.RunFor(1s);
+  TailSummary tail{.start_offset = log.GetAppendedOffset()};
+  tail.replicas[kTabletId] = {1, {1, 2}};
+  log.SetAnnotationEncoder([bytes = tail.Encode()](size_t /*max_bytes*/) { return bytes; });
+  const wal::RecordLocation lost = log.Append({MakeEntry(2), std::string(16 * kKiB, 'x')});
+  log.RequestSync();
+  world.RunFor(1s);
+  for (const uint64_t position : {lost.offset + 100, lost.offset + 8 * kKiB}) {
+    node.disk().FlipBit("/log/000000000001.wal", 8 * position);
+  }
+
+  SalvagedLog salvaged = SalvageReplicas(node.disk(), "/log", SalvageMode::kProvenEntries).value();
+  EXPECT_TRUE(salvaged.is_damage_known);
+  EXPECT_TRUE(salvaged.replay.server().damaged_replicas.contains(kTabletId));
 }
 
 TEST(LogSalvageTest, SharedStateIsOutdatedIfAGapSeparatesItFromALaterCheckpoint) {

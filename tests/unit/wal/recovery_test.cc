@@ -282,8 +282,9 @@ TEST(WalRecoveryTest, FilesFromBeforeAndAfterARebuildAreSalvagedInAppendOrder) {
     events.emplace_back(record);
     return absl::OkStatus();
   };
-  const auto result = SalvageLog(checked.node().disk(), "/data/wal", add_record,
-                                 {.on_gap = [&] { events.emplace_back("gap"); }});
+  const auto result =
+      SalvageLog(checked.node().disk(), "/data/wal", add_record,
+                 {.on_gap = [&](LogOffset /*offset*/) { events.emplace_back("gap"); }});
   ASSERT_EQ(result.status(), absl::OkStatus());
   ASSERT_GE(events.size(), 3);
   EXPECT_EQ(std::vector(events.end() - 3, events.end()),
