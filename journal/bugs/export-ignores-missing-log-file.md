@@ -17,7 +17,7 @@ After a rebuild, the damaged log has the evidence, and counts until a boot is co
 ## Not fixed: a lagging or rolled-back replica
 
 Such a directory equals, byte for byte, an earlier one whose export was rightly complete. So no reader of the files alone can refuse it. Two other
-sources were examined, and neither was built:
+sources were examined, and neither was built. `test_known_issue_export_of_a_rolled_back_replica_fails` shows the limit.
 
 | Source | Why not |
 |---|---|

@@ -268,6 +268,11 @@ def test_log_file_that_is_missing_before_a_spare_is_reported(
     assert "The end of the log is damaged" in output
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An earlier state had the same files")
+def test_known_issue_export_of_a_rolled_back_replica_fails(source, export_replica):
+    export_replica(source.lagging_directory, "blob", exit_code=1)
+
+
 def test_export_ends_at_a_lost_log_entry(source, copy_directory, export_replica):
     directory = copy_directory(source.directory)
     for path, offset in find_stored_bytes(directory, "current/log/*", source.logged_payloads[1]):
