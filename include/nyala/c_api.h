@@ -129,6 +129,7 @@ NyalaError* NyalaConnect(const char* masters, const char* certificate_directory,
 void NyalaCloseClient(const NyalaClient* client);
 void NyalaFreeClient(NyalaClient* client);
 
+NyalaError* NyalaReadClusterId(const NyalaClient* client, int64_t timeout_ms, uint64_t* cluster_id);
 NyalaError* NyalaListTables(const NyalaClient* client, int64_t timeout_ms, NyalaList** names);
 NyalaError* NyalaDropTable(const NyalaClient* client, const char* name, int64_t timeout_ms);
 NyalaError* NyalaCreateTable(const NyalaClient* client, const NyalaTableDefinition* definition,
@@ -151,8 +152,10 @@ NyalaList* NyalaGetColumnNames(const NyalaTable* table);
 NyalaList* NyalaGetColumnIds(const NyalaTable* table);
 NyalaList* NyalaGetVersionColumn(const NyalaTable* table);  // One name, or none.
 NyalaList* NyalaGetAtomicKeyColumns(const NyalaTable* table);
-// Returns 1 if an upsert accepts `values` for `columns`, and otherwise 0. Sends no request.
-int32_t NyalaAreValuesValid(const NyalaTable* table, NyalaNames columns, const NyalaList* values);
+// Fails for the first row whose values an upsert would reject. Takes the arguments of
+// NyalaWriteValues(), and sends no request.
+NyalaError* NyalaValidateValues(const NyalaTable* table, NyalaNames columns,
+                                const NyalaList* values);
 
 // Linearizable. `row` gets each column's name and value in turn, or nothing if there is no row.
 NyalaError* NyalaGetRow(const NyalaTable* table, const NyalaList* key, int64_t timeout_ms,

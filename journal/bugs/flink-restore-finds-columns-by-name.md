@@ -7,7 +7,7 @@
 
 **Cause.** A `ChangeBatch` had only names, and every restore writes the last batch again.
 
-**Fix.** It has the IDs of its table and columns. A value is written only to the column with its ID, and only if the restored statement
+**Fix.** It has the IDs of its cluster, table and columns. A value is written only to the column with its ID, and only if the restored statement
 names that column. Another table is refused, unless an option allows it. A batch of 0.5.0 has no IDs; its key and version are found by their roles, and
 the other columns by name.
 
@@ -19,4 +19,4 @@ if that table is the restored backup of the first.
 
 **Tests.** `RestoreTest`.
 
-**Cost.** One more client for each subtask, and one get for each checkpoint with changes. Table IDs are unique only within a cluster.
+**Cost.** One more client for each subtask, and one get for each checkpoint with changes. A subtask asks the masters for the cluster's ID when it opens.

@@ -18,6 +18,9 @@ found a query against each:
 3. It relaxes a rule only for operators that `PlannerInternals` lists, whose source was read. An unknown operator gets the strict rule, which
    can refuse a job, but cannot store a wrong result.
 
+A deferred row with an invalid value would fail every restore of its checkpoint, so the writer validates the rows before that. They are
+thus encoded twice.
+
 `GeneratedQueryTest` compares the table with Flink's result, for generated queries, failures whose replay differs, and restores.
 
 ## Options that were rejected

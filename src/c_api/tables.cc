@@ -148,6 +148,14 @@ void NyalaCloseClient(const NyalaClient* client) {
 
 void NyalaFreeClient(NyalaClient* client) { FreeHandle(client); }
 
+NyalaError* NyalaReadClusterId(const NyalaClient* client, int64_t timeout_ms,
+                               uint64_t* cluster_id) {
+  const auto status = client->client.GetClusterStatus(ImportTimeout(timeout_ms));
+  if (!status.ok()) return ExportStatus(status.status());
+  *cluster_id = status->cluster_id;
+  return nullptr;
+}
+
 NyalaError* NyalaListTables(const NyalaClient* client, int64_t timeout_ms, NyalaList** names) {
   const auto tables = client->client.ListTableNames(ImportTimeout(timeout_ms));
   if (!tables.ok()) return ExportStatus(tables.status());

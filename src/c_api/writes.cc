@@ -65,12 +65,14 @@ void NyalaSetTaskAttempt(const NyalaClient* client, const NyalaTaskAttempt* atte
                                  attempt->task_index, attempt->attempt_number});
 }
 
-int32_t NyalaAreValuesValid(const NyalaTable* table, NyalaNames columns, const NyalaList* values) {
+NyalaError* NyalaValidateValues(const NyalaTable* table, NyalaNames columns,
+                                const NyalaList* values) {
   const absl::StatusOr<RowBatch> rows = ImportRows(ImportNames(columns), values);
-  if (!rows.ok()) return 0;
+  if (!rows.ok()) return ExportStatus(rows.status());
   const auto encoded_rows = client::EncodedRows::Encode(table->table.GetDescription(),
                                                         Operation::kUpsert, rows->source());
-  return encoded_rows->HasInvalidRows() ? 0 : 1;
+  if (encoded_rows->problems().empty()) return ExportStatus(encoded_rows->status());
+  return ExportStatus(absl::InvalidArgumentError(encoded_rows->problems().front().second));
 }
 
 NyalaWriter* NyalaCreateWriter(const NyalaTable* table) {

@@ -32,6 +32,14 @@ public final class Client implements AutoCloseable {
     }
   }
 
+  /** Asks the masters for the random number that identifies their cluster. */
+  public long readClusterId() {
+    try (Arena arena = new Arena()) {
+      long client = arena.addHandle(handle);
+      return getOutput(clusterId -> NativeApi.readClusterId(client, timeoutMillis, clusterId));
+    }
+  }
+
   /** Returns the names of all tables, sorted. */
   public List<String> listTables() {
     try (Arena arena = new Arena()) {

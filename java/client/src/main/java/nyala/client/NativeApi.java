@@ -61,6 +61,8 @@ final class NativeApi {
 
   static native void freeClient(long client);
 
+  static native long readClusterId(long client, long timeoutMillis, long[] clusterId);
+
   static native long listTables(long client, long timeoutMillis, long[] names);
 
   static native long dropTable(long client, long name, long timeoutMillis);
@@ -89,7 +91,7 @@ final class NativeApi {
 
   static native long getAtomicKeyColumns(long table);
 
-  static native int areValuesValid(long table, long columns, long values);
+  static native long validateValues(long table, long columns, long values);
 
   static native long getRow(long table, long key, long timeoutMillis, long[] row);
 

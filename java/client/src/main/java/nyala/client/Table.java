@@ -78,14 +78,19 @@ public final class Table {
     }
   }
 
-  /** Returns whether an upsert accepts {@code values} for {@code columns}. Sends no request. */
-  public boolean areValuesValid(List<String> columns, Object... values) {
-    checkValueCount(columns, values);
+  /** Returns why an upsert would reject the values of one of {@code rows}. Sends no request. */
+  public Optional<String> findInvalidValue(List<String> columns, List<Object[]> rows) {
     ValueList list = new ValueList();
-    list.addAll(values);
+    for (Object[] values : rows) {
+      checkValueCount(columns, values);
+      list.addAll(values);
+    }
     try (Arena arena = new Arena()) {
       long table = arena.addHandle(handle);
-      return NativeApi.areValuesValid(table, arena.addNames(columns), list.copyTo(arena)) != 0;
+      long error = NativeApi.validateValues(table, arena.addNames(columns), list.copyTo(arena));
+      return error == 0
+          ? Optional.empty()
+          : Optional.of(NativeApi.convertError(error).getMessage());
     }
   }
 

@@ -46,7 +46,7 @@ final class ChangeBuffer {
       // A skipped row must leave its predecessor.
       if (!skipsRejectedRows
           || (changes.rows.size() >= MAX_UNVALIDATED_ROWS
-              && table.areValuesValid(layout.columns(), row))) {
+              && table.findInvalidValue(layout.columns(), List.<Object[]>of(row)).isEmpty())) {
         removeSupersededRows(changes, row);
       }
       changes.rows.add(row);

@@ -31,6 +31,9 @@ record ChangelogSinkProvider(
   public DataStreamSink<?> consumeDataStream(ProviderContext context, DataStream<RowData> input) {
     PlannerInternals.InputPlan plan = PlannerInternals.analyzeInput(context, keyIndexes);
     checkUpdateBefore(plan);
+    if (!plan.mode().containsOnly(RowKind.INSERT)) {
+      PlannerInternals.preserveUnionOrder(input);
+    }
     sink.updatesKeepKeys = plan.updatesKeepKeys();
     sink.hasDerivedDeletes = plan.hasDerivedDeletes();
     StreamExecutionEnvironment job = input.getExecutionEnvironment();

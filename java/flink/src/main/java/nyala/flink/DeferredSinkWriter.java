@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,7 +33,7 @@ final class DeferredSinkWriter<T> implements CommittingSinkWriter<T, byte[]> {
     client = Client.connect(sink.clientOptions);
     try {
       table = client.openTable(sink.tableName);
-      layout = RowLayout.resolveColumns(sink, table);
+      layout = RowLayout.resolveColumns(sink, client.readClusterId(), table);
     } catch (RuntimeException error) {
       client.close();
       throw error;
@@ -69,10 +70,11 @@ final class DeferredSinkWriter<T> implements CommittingSinkWriter<T, byte[]> {
     List<byte[]> committables = new ArrayList<>();
     changes.drainBatches(
         FunctionUtils.uncheckedConsumer(
-            batch ->
-                committables.add(
-                    InstantiationUtil.serializeObject(
-                        new ChangeBatch(currentLayout, batch.keys())))));
+            batch -> {
+              checkValues(batch);
+              committables.add(
+                  InstantiationUtil.serializeObject(new ChangeBatch(currentLayout, batch.keys())));
+            }));
     updateReservation(0);
     return committables;
   }
@@ -100,9 +102,25 @@ final class DeferredSinkWriter<T> implements CommittingSinkWriter<T, byte[]> {
         throw new IOException(cause);
       }
       // The key may be one that the commit will reject or skip.
-      return RowLayout.resolveColumns(sink, client.openTable(sink.tableName));
+      return RowLayout.resolveColumns(sink, layout.clusterId(), client.openTable(sink.tableName));
     }
-    return RowLayout.resolveColumns(sink, table);
+    return RowLayout.resolveColumns(sink, layout.clusterId(), table);
+  }
+
+  /**
+   * In a completed checkpoint, an invalid row would fail every restore, also of a corrected job.
+   */
+  private void checkValues(ChangeBatch batch) {
+    if (sink.skipsRejectedRows) {
+      return;
+    }
+    List<Object[]> rows = batch.keys().stream().flatMap(key -> key.rows.stream()).toList();
+    Optional<String> problem =
+        rows.isEmpty() ? Optional.empty() : table.findInvalidValue(layout.columns(), rows);
+    if (problem.isPresent()) {
+      throw new IllegalArgumentException(
+          "table '" + sink.tableName + "' rejects a row: " + problem.get());
+    }
   }
 
   /** Sets this subtask's share of the heap, and returns the sum of all shares. */

@@ -4,12 +4,18 @@ import java.lang.reflect.Field;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import org.apache.flink.api.dag.Transformation;
+import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.transformations.PartitionTransformation;
+import org.apache.flink.streaming.api.transformations.UnionTransformation;
+import org.apache.flink.streaming.runtime.partitioner.GlobalPartitioner;
 import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.connector.ProviderContext;
 import org.apache.flink.types.RowKind;
 
-/** The facts about Flink's planner that its connector API does not expose. */
+/** The parts of Flink's planner that its connector API does not expose. */
 final class PlannerInternals {
   // Each follows an UPDATE_BEFORE with an UPDATE_AFTER of the same upsert key.
   private static final Set<String> KEYED_UPDATE_NODES =
@@ -82,6 +88,35 @@ final class PlannerInternals {
           isMaterialized || !isCopyOfSource(getFirstInput(sinkNode)));
     } catch (ReflectiveOperationException unknownPlanner) {
       return new InputPlan(ChangelogMode.all(), false, true, true);
+    }
+  }
+
+  /**
+   * A union has the parallelism of its first input, and Flink distributes an input with another one
+   * round-robin. A retraction can then overtake its row, which stays for good. This sends each such
+   * input of a union before {@code input} to one subtask instead. No operator ID changes.
+   */
+  @SuppressWarnings("unchecked") // The type of UnionTransformation.inputs.
+  static void preserveUnionOrder(DataStream<?> input) {
+    int defaultParallelism = input.getExecutionEnvironment().getParallelism();
+    ToIntFunction<Transformation<?>> getParallelism =
+        node -> node.getParallelism() > 0 ? node.getParallelism() : defaultParallelism;
+    for (Transformation<?> node : input.getTransformation().getTransitivePredecessors()) {
+      if (!(node instanceof UnionTransformation) || getParallelism.applyAsInt(node) == 1) {
+        continue;
+      }
+      try {
+        ((List<Transformation<Object>>) readField(node, "inputs"))
+            .replaceAll(
+                branch ->
+                    branch instanceof PartitionTransformation
+                            || getParallelism.applyAsInt(branch) == getParallelism.applyAsInt(node)
+                        ? branch
+                        : new PartitionTransformation<>(branch, new GlobalPartitioner<>()));
+      } catch (ReflectiveOperationException error) {
+        throw new IllegalStateException(
+            "the Nyala sink does not support this Flink's unions", error);
+      }
     }
   }
 

@@ -39,7 +39,8 @@ final class PrimaryKeyHasher<T> implements KeySelector<T, Integer> {
       return sink.declaredPrimaryKey;
     }
     try (Client client = Client.connect(sink.clientOptions)) {
-      RowLayout layout = RowLayout.resolveColumns(sink, client.openTable(sink.tableName));
+      RowLayout layout =
+          RowLayout.resolveColumns(sink, /* clusterId= */ 0, client.openTable(sink.tableName));
       return layout.keyIndexes().stream().map(layout.columns()::get).toList();
     }
   }

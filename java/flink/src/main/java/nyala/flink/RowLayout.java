@@ -12,12 +12,13 @@ import nyala.client.Table;
 /**
  * How the values of a sink's rows map to the columns of its table. Part of a checkpoint.
  *
- * @param columnIds is null in a checkpoint of release 0.5.0, which has no {@code tableId} either
+ * @param columnIds is null in a checkpoint of release 0.5.0, which has no other IDs either
  * @param versionIndex is -1 if the rows have no version
  * @param dataLossCause why a delete and an upsert can leave another row than the upsert alone, or
  *     null if they cannot
  */
 record RowLayout(
+    long clusterId,
     long tableId,
     List<Long> columnIds,
     List<String> columns,
@@ -25,7 +26,7 @@ record RowLayout(
     int versionIndex,
     String dataLossCause)
     implements Serializable {
-  static RowLayout resolveColumns(NyalaSink<?> sink, Table table) {
+  static RowLayout resolveColumns(NyalaSink<?> sink, long clusterId, Table table) {
     List<String> columns = List.copyOf(sink.gettersByColumn.keySet());
     List<String> primaryKey = table.getPrimaryKey();
     String prefix = "table '" + sink.tableName + "' has the ";
@@ -48,6 +49,7 @@ record RowLayout(
     List<String> omittedColumns =
         idsByName.keySet().stream().filter(name -> !columns.contains(name)).toList();
     return new RowLayout(
+        clusterId,
         table.getId(),
         columns.stream().map(idsByName::get).toList(),
         columns,
@@ -59,13 +61,13 @@ record RowLayout(
   }
 
   boolean hasSameColumns(RowLayout other) {
-    return tableId == other.tableId
+    return !isOfOtherTable(other)
         && other.columnIds.equals(columnIds)
         && columns.equals(other.columns);
   }
 
   boolean isOfOtherTable(RowLayout other) {
-    return columnIds != null && tableId != other.tableId;
+    return columnIds != null && (clusterId != other.clusterId || tableId != other.tableId);
   }
 
   /**
@@ -73,7 +75,7 @@ record RowLayout(
    * IDs decide. Without IDs, a key or version column is known by that role, and any other by name.
    */
   int findColumn(int index, RowLayout target) {
-    if (columnIds != null && tableId == target.tableId) {
+    if (columnIds != null && !isOfOtherTable(target)) {
       return target.columnIds.indexOf(columnIds.get(index));
     }
     if (columnIds == null
@@ -90,6 +92,7 @@ record RowLayout(
   /** {@code indexes} include those of the key. */
   RowLayout selectColumns(List<Integer> indexes) {
     return new RowLayout(
+        clusterId,
         tableId,
         indexes.stream().map(columnIds::get).toList(),
         indexes.stream().map(columns::get).toList(),

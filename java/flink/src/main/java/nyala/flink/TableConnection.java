@@ -42,7 +42,7 @@ final class TableConnection implements AutoCloseable {
     client = Client.connect(sink.clientOptions);
     try {
       table = client.openTable(sink.tableName);
-      layout = RowLayout.resolveColumns(sink, table);
+      layout = RowLayout.resolveColumns(sink, client.readClusterId(), table);
       client.setTaskAttempt(TaskAttempts.createAttempt(sink, context, metrics, table));
       writer =
           sink.requiresSafeDeletes()
@@ -127,17 +127,12 @@ final class TableConnection implements AutoCloseable {
 
   /** {@code batch} is from a checkpoint of another statement, or the table has been altered. */
   private ChangeBatch mapColumns(ChangeBatch batch) {
-    layout = RowLayout.resolveColumns(sink, client.openTable(sink.tableName));
+    layout = RowLayout.resolveColumns(sink, layout.clusterId(), client.openTable(sink.tableName));
     String prefix = "the checkpoint has changes of another table than '" + sink.tableName + "'";
     if (batch.layout().isOfOtherTable(layout) && !sink.restoresIntoOtherTable) {
       throw new SuppressRestartsException(
           new IllegalStateException(
-              prefix
-                  + ", whose ID is "
-                  + layout.tableId()
-                  + " and not "
-                  + batch.layout().tableId()
-                  + "; name that table, or set 'sink.restore-into-other-table'='true'"));
+              prefix + "; name that table, or set 'sink.restore-into-other-table'='true'"));
     }
     ChangeBatch mappedBatch = batch.mapColumns(layout);
     if (mappedBatch == null) {

@@ -334,13 +334,28 @@ class DeferredSinkTest extends SinkTestBase {
   }
 
   @Test
+  void invalidRowFailsTheJobBeforeItsCheckpoint() {
+    createTable("invalid_row", "--column amount:int8");
+    NyalaSink<Long> sink =
+        new NyalaSink<Long>(new ClientOptions(CLUSTER.getMasters()), "invalid_row")
+            .addColumn("id", id -> id)
+            .addColumn("amount", id -> id);
+    sink.rowKindGetter = id -> RowKind.INSERT;
+    try (var writer = new DeferredSinkWriter<>(sink)) {
+      writer.write(1L, null);
+      writer.write(999L, null);
+      assertThatThrownBy(writer::prepareCommit).hasMessageContainingAll("amount", "999");
+    }
+  }
+
+  @Test
   void skippingSinkDiscardsTheRowsBeforeValidOne() {
     Table table = createTable("superseded_rows", "--column amount:int8");
     NyalaSink<Long> sink =
         new NyalaSink<Long>(new ClientOptions(CLUSTER.getMasters()), "superseded_rows")
             .addColumn("id", id -> id)
             .addColumn("amount", id -> id);
-    ChangeBuffer buffer = new ChangeBuffer(table, RowLayout.resolveColumns(sink, table), true);
+    ChangeBuffer buffer = new ChangeBuffer(table, RowLayout.resolveColumns(sink, 0, table), true);
     for (long amount = 0; amount < 150; amount++) {
       buffer.addChange(RowKind.UPDATE_AFTER, new Object[] {1L, amount});
     }

@@ -422,13 +422,21 @@ class NyalaSinkTest extends SinkTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"BATCH, 0", "BATCH, 3", "STREAMING, 1", "STREAMING, 3"})
-  void queryRunsInEachModeAndParallelism(String mode, int parallelism) throws Exception {
+  @CsvSource({
+    "BATCH, 0, none",
+    "BATCH, 3, none",
+    "BATCH, 2, fixed-delay",
+    "STREAMING, 1, none",
+    "STREAMING, 3, none"
+  })
+  void queryRunsInEachModeAndParallelism(String mode, int parallelism, String restartStrategy)
+      throws Exception {
     String name = mode + parallelism;
     final Table table = createTable(name, "--column total:int64");
     var job =
         StreamExecutionEnvironment.getExecutionEnvironment(
-            Configuration.fromMap(Map.of("execution.runtime-mode", mode)));
+            Configuration.fromMap(
+                Map.of("execution.runtime-mode", mode, "restart-strategy.type", restartStrategy)));
     String options = parallelism == 0 ? "" : ", 'sink.parallelism'='" + parallelism + "'";
     declareSink(job, name, "id INT PRIMARY KEY NOT ENFORCED, total BIGINT", options)
         .executeSql(

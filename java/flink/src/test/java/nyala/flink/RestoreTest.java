@@ -162,6 +162,21 @@ class RestoreTest extends SinkTestBase {
     assertThat(readRow()).containsEntry("weight", 10L);
   }
 
+  /** Each cluster numbers its tables and columns from the start. */
+  @Test
+  void tableOfAnotherClusterIsAnotherTable() {
+    Table table = createTable(name, "");
+    NyalaSink<Long> sink =
+        new NyalaSink<Long>(new ClientOptions(CLUSTER.getMasters()), name)
+            .addColumn("id", id -> id);
+    long clusterId = client.readClusterId();
+    assertThat(clusterId).isNotZero();
+    RowLayout layout = RowLayout.resolveColumns(sink, clusterId, table);
+    RowLayout otherLayout = RowLayout.resolveColumns(sink, clusterId + 1, table);
+    assertThat(layout.isOfOtherTable(otherLayout)).isTrue();
+    assertThat(layout.hasSameColumns(otherLayout)).isFalse();
+  }
+
   /** The option gives the operators that release 0.5.0 has for these queries. */
   @ParameterizedTest
   @CsvSource({
@@ -193,7 +208,7 @@ class RestoreTest extends SinkTestBase {
     try (var input = getClass().getResourceAsStream("change-batch-0.5.0.ser")) {
       batch = InstantiationUtil.deserializeObject(input, getClass().getClassLoader());
     }
-    RowLayout layout = RowLayout.resolveColumns(sink, client.openTable(name));
+    RowLayout layout = RowLayout.resolveColumns(sink, 1, client.openTable(name));
     assertThat(batch.layout().isOfOtherTable(layout)).isFalse();
     ChangeBatch mapped = batch.mapColumns(layout);
     table.writeRow(Operation.UPSERT, mapped.layout().columns(), mapped.keys().get(0).rows.get(0));

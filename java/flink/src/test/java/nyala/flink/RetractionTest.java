@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nyala.client.Client;
 import nyala.client.ClientOptions;
@@ -462,6 +463,27 @@ class RetractionTest extends SinkTestBase {
     createChangelogView(environment, "payments", payments);
     environment.executeSql("INSERT INTO sink SELECT a.f0, b.f1 FROM " + join).await();
     assertThat(table.getRow(1).orElseThrow()).containsEntry("amount", null);
+  }
+
+  /** The first input of the union has parallelism 2, and the second has 1. */
+  @Test
+  void unionKeepsTheOrderOfEachInput() throws Exception {
+    final Table table = createTable("united", "--column total:int64");
+    var job = StreamExecutionEnvironment.getExecutionEnvironment();
+    var environment = declareSink(job, "united", "id INT PRIMARY KEY NOT ENFORCED, total INT", "");
+    List<Row> changes = new ArrayList<>();
+    for (int id = 1; id <= 100; id++) {
+      changes.addAll(List.of(Row.of(id, 1), Row.ofKind(RowKind.DELETE, id, 1), Row.of(-id, 1)));
+    }
+    createChangesView(job, environment, changes);
+    environment.createTemporaryView("ids", job.fromSequence(101, 102));
+    environment
+        .executeSql(
+            "INSERT INTO sink SELECT CAST(f0 AS INT), 1 FROM ids UNION ALL SELECT * FROM changes"
+                + " ON CONFLICT DO DEDUPLICATE")
+        .await();
+    assertThat(IntStream.rangeClosed(1, 102).filter(id -> table.getRow(id).isPresent()))
+        .containsExactly(101, 102);
   }
 
   /** Two rows of the query have one key of the table, and one of them is deleted. */
