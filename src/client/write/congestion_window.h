@@ -34,6 +34,9 @@ class CongestionWindow {
       : max_batch_latency_(timeout / kTimeoutDivisor),
         min_latency_(std::min(min_latency, max_batch_latency_)) {}
 
+  // The next write has `timeout`. A window for a shorter one would hold it back for no gain.
+  void SetTimeout(Duration timeout) { max_batch_latency_ = timeout / kTimeoutDivisor; }
+
   // At least 1. One write may exceed it.
   uint64_t GetSizeBytes(bool is_overloaded) const {
     Duration latency = max_batch_latency_;

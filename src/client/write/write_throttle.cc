@@ -183,6 +183,7 @@ bool WriteThrottle::HasCapacity(const DelayedWrite& write, MonotonicTime now) {
     const auto entry = congested_tablets_.find(tablet_id);
     if (entry == congested_tablets_.end()) continue;
     CongestedTablet& tablet = entry->second;
+    tablet.window.SetTimeout(write.operation->timeout);
     if (tablet.unsent_bytes < tablet.window.GetSizeBytes(overload_.IsOverloaded(now)) &&
         !tablet.window.IsPaused(tablet.has_batch, now)) {
       continue;

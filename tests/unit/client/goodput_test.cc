@@ -282,6 +282,22 @@ TEST_F(GoodputTest, CongestedTabletDelaysOnlyWritesThatShareItOrAKey) {
   EXPECT_EQ(client().GetAmount(other_id), 11);
 }
 
+TEST_F(GoodputTest, ShortTimeoutOfOneWriteDoesNotThrottleTheOthers) {
+  TestClient& writer = OpenOtherClient();
+  const auto start_write = [&](Duration timeout) {
+    return writer.StartWrite(Operation::kIncrement, MakeRows({{0, 1}}), timeout);
+  };
+  ASSERT_THAT(start_write(60s).Await(world()), IsOk());
+  for (SimulatedNode* server : servers_) server->SetCapacity({.disk = {.per_operation = 100ms}});
+  start_write(200ms);
+  world().RunFor(60ms);
+  for (int count = 0; count < 300; ++count) start_write(60s);
+  const Duration start_time = world().now();
+  EXPECT_THAT(start_write(60s).Await(world()), IsOk());
+  EXPECT_GT(writer.GetCounter("writes_delayed_total"), 0);
+  EXPECT_LT(world().now() - start_time, 3s);
+}
+
 TEST_F(GoodputTest, DelayedWritesAreSentAfterTheirTabletSplits) {
   TestClient& writer = OpenOtherClient({.max_batch_bytes = 64});
   const auto backlog = writer.StartWrite(Operation::kIncrement, MakeRows(Pairs(600, {0, 1})), 16s);
