@@ -27,9 +27,17 @@ std::tuple<const std::string&, const std::string&, int> GetSortKey(const proto::
   return {grant.user_name(), grant.table_pattern(), static_cast<int>(grant.privilege())};
 }
 
+// A restore loads its tables under names that start with their namespace and this prefix.
+constexpr std::string_view kRestorePrefix = "_restore_";
+
+// A restore's temporary table may become any table of its namespace, so only a pattern that covers
+// the whole namespace matches it.
 bool MatchesPattern(std::string_view pattern, std::string_view table_name) {
+  const size_t namespace_size = table_name.rfind('.') + 1;
+  const bool is_temporary = table_name.substr(namespace_size).starts_with(kRestorePrefix);
+  if (is_temporary) table_name = table_name.substr(0, namespace_size);
   return pattern.ends_with('*') ? table_name.starts_with(pattern.substr(0, pattern.size() - 1))
-                                : table_name == pattern;
+                                : table_name == pattern && !is_temporary;
 }
 
 // With `is_filter`, the pattern and the privilege may be unset.

@@ -11,6 +11,9 @@ bool CatalogStateMachine::IsKnownCommand(std::string_view payload) const {
 }
 
 void CatalogStateMachine::Apply(const replication::CommittedCommand& command) {
+  const proto::AccessPolicy& policy = catalog_.access_policy().message();
+  const int grant_count = policy.grants_size();
+  const int revoked_count = policy.revoked_serial_numbers_size();
   const absl::Status status =
       catalog_.ApplyEncodedCommand(command.payload.view(), command.timestamp);
   if (!status.ok()) {
@@ -23,7 +26,11 @@ void CatalogStateMachine::Apply(const replication::CommittedCommand& command) {
   context_.request_step();
 
   bytes_since_checkpoint_ += command.payload.size();
-  if (bytes_since_checkpoint_ >= context_.options.checkpoint_interval_bytes) {
+  // The log does not tell that its last entries are committed, so a master that restarts without a
+  // quorum would not apply them.
+  const bool has_revoked_access =
+      policy.grants_size() < grant_count || policy.revoked_serial_numbers_size() > revoked_count;
+  if (has_revoked_access || bytes_since_checkpoint_ >= context_.options.checkpoint_interval_bytes) {
     bytes_since_checkpoint_ = 0;
     replica_.RequestCheckpoint();
   }

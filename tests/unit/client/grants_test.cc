@@ -129,6 +129,19 @@ TEST_P(GrantsTest, UserWorksInANamespaceAndCannotLeaveIt) {
   EXPECT_THAT(ListTableNames(user), ElementsAre());
 }
 
+TEST_P(GrantsTest, TemporaryTableOfARestoreNeedsItsWholeNamespace) {
+  for (const char* name : {"_restore_0123456789ab_1", "billing._restore_0123456789ab_1"}) {
+    ASSERT_THAT(AddClient().CreateTable(DefineTable(name)), IsOk());
+  }
+  for (const char* pattern : {"_*", "_restore_0123456789ab_1", "billing._restore_*", "billing."}) {
+    ASSERT_THAT(AddGrant(pattern, Privilege::kManage), IsOk());
+  }
+  TestClient& user = AddUser();
+  EXPECT_THAT(ListTableNames(user), ElementsAre());
+  ASSERT_THAT(AddGrant("billing.*", Privilege::kManage), IsOk());
+  EXPECT_THAT(ListTableNames(user), ElementsAre("billing._restore_0123456789ab_1"));
+}
+
 TEST_P(GrantsTest, RefusalOfOneTableDoesNotFailAnotherInTheSameRequest) {
   TestClient& user = OpenAsUser("*", Privilege::kManage);
   const auto forbidden_table = user.table().shared_from_this();
