@@ -42,14 +42,16 @@ def wait_until_healthy(masters: str, recorder: Recorder, reason: str) -> bool:
     # Samples of what delayed the cluster, for the reader of a slow run.
     delay_causes = []
     with nyala.connect(masters) as client:
-        while True:
-            report = client.check_cluster(checksum=True)
-            if report["healthy"] or report["checksum_mismatch_count"]:
-                break
+        report = client.check_cluster(checksum=True)
+        while not report["healthy"] and not report["checksum_mismatch_count"]:
             if time.monotonic() > deadline:
                 break
             delay_causes.append(report["problems"][:1] + report["unhealthy_tablets"][:1])
             time.sleep(0.2)
+            # Checksums read every row, which takes the cores from the recovery that is awaited.
+            report = client.check_cluster()
+            if report["healthy"]:
+                report = client.check_cluster(checksum=True)
     recorder.record_event("health", start, reason=reason, report=report, delay_causes=delay_causes)
     return report["healthy"]
 
