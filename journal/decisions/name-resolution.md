@@ -15,8 +15,8 @@ Asio also runs all lookups on one thread, so one unanswered name blocked every o
 | c-ares | Asynchronous, with its own timeouts, but it bypasses NSS (`myhostname`, `resolve`, LDAP), so a name could work in every program but this one. Not built. |
 | `getaddrinfo()` on detached threads, with a cache that outlives connections | Chosen. |
 
-A cached result is used at once and refreshed in the background, and is kept while no name server answers. So a
-DNS outage does not affect a running process, and a moved server costs one failed connection.
+A cached result is kept while no name server answers, so a DNS outage does not affect a running process. At first it was also
+used at once, however old, which [led connections to other servers](../bugs/connection-stays-with-wrong-server.md).
 
 glibc waits 5 s for a silent name server. A new client resolves the masters and then the tablet servers, so it
 would need 10 s. A first pass therefore sets the thread's `_res.retrans` to 1 s; if no server answers within that,

@@ -92,6 +92,31 @@ def test_addresses_that_drop_packets_are_skipped(start_cluster, tmp_path):
 
 
 @run_in_namespaces
+def test_connection_follows_its_host_name_to_another_ip_address(start_cluster, tmp_path):
+    configure_resolver(tmp_path)
+    cluster = start_cluster(master_count=1, tserver_count=1, host="127.0.0.2")
+    port = cluster.masters.rpartition(":")[2]
+    command = [find_executable("nyalad"), "master", f"--data-dir={tmp_path / 'other'}"]
+    command += [f"--listen=127.0.0.3:{port}", f"--masters=127.0.0.3:{port}"]
+    hosts_path = tmp_path / "hosts"
+    hosts_path.write_text("127.0.0.3 master.test\n")
+
+    def find_error(client):
+        try:
+            client.list_tables(timeout=10)
+        except nyala.Error as error:
+            return str(error)
+        return ""
+
+    with contextlib.ExitStack() as stack:
+        stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        client = stack.enter_context(nyala.connect(f"master.test:{port}"))
+        wait_until(lambda: "belong to no cluster" in find_error(client))
+        hosts_path.write_text("127.0.0.2 master.test\n")
+        wait_until(lambda: not find_error(client))
+
+
+@run_in_namespaces
 def test_own_name_on_loopback_is_refused_with_remote_masters(tmp_path):
     configure_resolver(tmp_path, "127.0.1.1 ts1\n192.0.2.1 m1\n")
     command = [find_executable("nyalad"), "tserver", f"--data-dir={tmp_path}", "--insecure"]

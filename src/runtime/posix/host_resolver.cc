@@ -19,6 +19,8 @@ namespace nyala::posix {
 namespace {
 
 constexpr Duration kRefreshInterval = 1s;
+// An old result may lead to another server, but a slow name server must not delay a failover.
+constexpr Duration kMaxRefreshWait = 20ms;
 constexpr size_t kMaxThreadCount = 64;
 constexpr int kFirstPassTimeoutSeconds = 1;
 
@@ -56,6 +58,12 @@ absl::StatusOr<IpAddresses> LookUpHost(const std::string& host) {
 }
 
 }  // namespace
+
+bool IsIpAddress(const std::string& host) {
+  boost::system::error_code error;
+  boost::asio::ip::make_address(host, error);
+  return !error;
+}
 
 absl::StatusOr<IpAddresses> ResolveAddress(const HostAndPort& address) {
   absl::StatusOr<IpAddresses> result = LookUpHost(address.host);
@@ -102,16 +110,27 @@ HostResolver::~HostResolver() {
 }
 
 void HostResolver::ResolveHost(const std::string& host, Callback on_done) {
-  boost::system::error_code error;
-  const IpAddress address = boost::asio::ip::make_address(host, error);
-  if (!error) return on_done(IpAddresses{address});
+  if (IsIpAddress(host)) return on_done(IpAddresses{boost::asio::ip::make_address(host)});
 
-  Entry& entry = entries_[host];
+  Entry& entry = entries_.try_emplace(host, queue_->executor).first->second;
   const bool is_current =
       entry.result_time && std::chrono::steady_clock::now() < *entry.result_time + kRefreshInterval;
-  if (!is_current && !std::exchange(entry.is_lookup_running, true)) StartLookup(host);
-  if (is_current || entry.result.ok()) return on_done(entry.result);
+  if (!is_current && !std::exchange(entry.is_lookup_running, true)) {
+    StartLookup(host);
+    if (entry.result.ok()) {
+      entry.refresh_timer.Start(std::chrono::steady_clock::now() + kMaxRefreshWait,
+                                [&entry] { AnswerWaiters(entry); });
+    }
+  }
+  if (is_current || (entry.result.ok() && !entry.refresh_timer.is_pending())) {
+    return on_done(entry.result);
+  }
   entry.waiters.push_back(std::move(on_done));
+}
+
+void HostResolver::AnswerWaiters(Entry& entry) {
+  entry.refresh_timer.Cancel();
+  for (Callback& on_done : std::exchange(entry.waiters, {})) on_done(entry.result);
 }
 
 void HostResolver::DemoteAddress(const std::string& host, const IpAddress& address) {
@@ -144,7 +163,7 @@ void HostResolver::FinishLookup(const std::string& host, absl::StatusOr<IpAddres
       entry.result.ok() && (result.ok() ? std::ranges::is_permutation(*result, *entry.result)
                                         : absl::IsUnavailable(result.status()));
   if (!keeps_result) entry.result = std::move(result);
-  for (Callback& on_done : std::exchange(entry.waiters, {})) on_done(entry.result);
+  AnswerWaiters(entry);
 }
 
 }  // namespace nyala::posix

@@ -19,6 +19,8 @@ namespace nyala::posix {
 using IpAddress = boost::asio::ip::address;
 using IpAddresses = std::vector<IpAddress>;
 
+bool IsIpAddress(const std::string& host);
+
 // Asks the system's resolver, and blocks. A result is never empty.
 absl::StatusOr<IpAddresses> ResolveAddress(const HostAndPort& address);
 
@@ -33,8 +35,8 @@ class HostResolver {
   HostResolver& operator=(const HostResolver&) = delete;
   ~HostResolver();  // Does not wait for running lookups.
 
-  // Calls `on_done` inside this call for an IP address, and for a name with an earlier result. That
-  // result is then refreshed in the background, and is kept while no name server answers.
+  // Calls `on_done` inside this call for an IP address, and for a name with a recent result. An
+  // older result is used if its refresh is slow, and is kept while no name server answers.
   void ResolveHost(const std::string& host, Callback on_done);
 
   // Moves `address` to the end of the later results for `host`.
@@ -42,15 +44,19 @@ class HostResolver {
 
  private:
   struct Entry {
+    explicit Entry(Executor& executor) : refresh_timer(executor) {}
+
     absl::StatusOr<IpAddresses> result;
     std::optional<MonotonicTime> result_time;
     bool is_lookup_running = false;
     std::vector<Callback> waiters;
+    Timer refresh_timer;  // Pending while waiters await a refresh.
   };
   struct LookupQueue;
 
   void StartLookup(const std::string& host);
   void FinishLookup(const std::string& host, absl::StatusOr<IpAddresses> result);
+  static void AnswerWaiters(Entry& entry);
 
   std::map<std::string, Entry> entries_;
   const std::shared_ptr<LookupQueue> queue_;

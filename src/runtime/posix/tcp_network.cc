@@ -14,6 +14,7 @@
 #include "absl/strings/str_format.h"
 #include "base/check.h"
 #include "runtime/posix/address.h"
+#include "runtime/posix/host_name_watcher.h"
 #include "runtime/posix/socket_sender.h"
 #include "runtime/posix/sockets.h"
 #include "runtime/posix/tcp_connector.h"
@@ -52,15 +53,17 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
       Fail(parsed.status());
       return;
     }
-    const auto connector = std::make_shared<TcpConnector>(
-        loop_, resolver, *std::move(parsed),
-        [this, discards_unsent_bytes](absl::StatusOr<Descriptor> socket) {
-          const std::shared_ptr<TcpSocket> self = shared_from_this();
-          connector_.reset();
-          if (!socket.ok()) return Fail(socket.status());
-          if (discards_unsent_bytes) ResetOnClose(socket->number());
-          HandleConnected(*std::move(socket));
-        });
+    const auto connector =
+        std::make_shared<TcpConnector>(loop_, resolver, *parsed,
+                                       [this, &resolver, host = parsed->host,
+                                        discards_unsent_bytes](absl::StatusOr<Descriptor> socket) {
+                                         const std::shared_ptr<TcpSocket> self = shared_from_this();
+                                         connector_.reset();
+                                         if (!socket.ok()) return Fail(socket.status());
+                                         if (discards_unsent_bytes) ResetOnClose(socket->number());
+                                         WatchHostName(resolver, host, socket->number());
+                                         HandleConnected(*std::move(socket));
+                                       });
     connector_ = connector;
     connector->Start();
   }
@@ -105,6 +108,7 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
   void Close() {
     is_closed_ = true;
     connector_.reset();
+    name_watcher_.reset();
     handler_ = nullptr;
     if (send_operation_) FinishOffloadedSend();
     ClearWriteQueue();
@@ -122,6 +126,17 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
   }
 
  private:
+  void WatchHostName(HostResolver& resolver, const std::string& host, int descriptor) {
+    const std::optional<Endpoint> peer = GetEndpoint(descriptor, getpeername);
+    if (!peer || IsIpAddress(host)) return;
+    name_watcher_ =
+        std::make_shared<HostNameWatcher>(loop_, resolver, host, peer->address(), [this] {
+          shared_from_this()->Fail(
+              absl::UnavailableError("the host name has moved to another IP address"));
+        });
+    name_watcher_->ScheduleCheck();
+  }
+
   void WatchEvents(uint32_t events) {
     if (socket_.Watch(events)) return;
     loop_.Post([self = shared_from_this(), message = DescribeError(errno)] {
@@ -272,7 +287,8 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
   EventLoop& loop_;
   SocketSenders& senders_;
   WatchedDescriptor socket_;
-  std::shared_ptr<TcpConnector> connector_;  // Until an outgoing connection is established.
+  std::shared_ptr<TcpConnector> connector_;        // Until an outgoing connection is established.
+  std::shared_ptr<HostNameWatcher> name_watcher_;  // Afterwards, if its address has a name.
   StreamHandler* handler_ = nullptr;
   std::deque<SharedBuffer> write_queue_;
   size_t queued_bytes_ = 0;
