@@ -65,7 +65,7 @@ struct ClientCore::Components {
   CachedTable& GetTable(const TableHandle& handle) const { return *catalog.FindTable(handle.id()); }
 
   CoreContext context;
-  MasterClient masters{context};
+  MasterClient masters{context, [this] { return servers.ListAddresses(); }};
   AccessClient access{context, masters};
   ServerDirectory servers{context};
   CatalogClient catalog{context, masters, servers};

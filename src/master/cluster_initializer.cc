@@ -19,11 +19,18 @@ bool HasRunningCatalog(const proto::GetServerStatusResponse& status) {
 
 // Two masters that have both moved find each other only through --masters. Unless that names this
 // master as it advertises itself, its addresses may be aliases.
-void UpdateMasterAddress(MasterContext& context, ServerId master_id, const std::string& address) {
+void UpdateMasterAddress(MasterContext& context, const proto::GetServerStatusResponse& status,
+                         const std::string& address) {
+  const ServerId master_id(status.server_id());
   const auto is_listed = [&](const std::string& candidate) {
     return std::ranges::count(context.options.master_addresses, candidate) != 0;
   };
   const std::string old_address = context.host.GetServerAddress(master_id);
+  if (old_address.empty() && context.host.IsRelocated() && !status.address().empty()) {
+    return context.host.SetServerAddress(master_id, status.address());
+  }
+  // An outdated answer of a name server may have led the call to another master.
+  if (!status.address().empty() && status.address() != address) return;
   if (old_address == address || !is_listed(context.options.host.advertised_address)) return;
   if (!is_listed(old_address) && !context.host.IsActive()) {
     return context.host.SetServerAddress(master_id, address);
@@ -128,7 +135,7 @@ void ClusterInitializer::CheckClusterOfOtherMasters() {
       called_addresses_.erase(address);
       foreign_addresses_.erase(address);
       if (reply.ok() && reply->message.is_master() && reply->message.cluster_id() == cluster_id) {
-        UpdateMasterAddress(context_, ServerId(reply->message.server_id()), address);
+        UpdateMasterAddress(context_, reply->message, address);
       }
       // Another cluster may take the former addresses of a group that is running.
       if (!reply.ok() || !HasRunningCatalog(reply->message) ||
@@ -148,18 +155,34 @@ void ClusterInitializer::CheckClusterOfOtherMasters() {
 void ClusterInitializer::SearchForCluster() {
   has_been_active_ |= context_.host.IsActive();
   CheckClusterOfOtherMasters();
-  if (context_.host.GetClusterId() || open_call_count_ != 0) return;
+  if (context_.host.GetClusterId()) return;
   for (const std::string& address : context_.options.master_addresses) {
-    if (address == context_.options.host.advertised_address) continue;
-    ++open_call_count_;
-    context_.IdentifyServer(address, [this, address](auto reply) {
-      --open_call_count_;
-      if (!reply.ok() || !HasRunningCatalog(reply->message) || context_.host.GetClusterId()) return;
-      context_.host.JoinCluster(ClusterId(reply->message.cluster_id()));
-      context_.runtime.metrics.CountEvent("master_cluster_adoptions_total");
-      context_.runtime.logger.LogInfo("Joined cluster %016x of master %s; waiting for its catalog",
-                                      reply->message.cluster_id(), address);
-    });
+    if (address == context_.options.host.advertised_address) {
+      cluster_vote_.RecordMaster(address, ClusterId());
+    } else if (called_addresses_.insert(address).second) {
+      context_.IdentifyServer(address, [this, address](const auto& reply) {
+        called_addresses_.erase(address);
+        if (!reply.ok() || !reply->message.is_master()) return cluster_vote_.RecordFailure(address);
+        RecordClusterVote(address, reply->message);
+      });
+    }
+  }
+}
+
+void ClusterInitializer::RecordClusterVote(const std::string& address,
+                                           const proto::GetServerStatusResponse& status) {
+  const ClusterId cluster_id(status.cluster_id());
+  cluster_vote_.RecordMaster(address, cluster_id, status.master_list());
+  if (!HasRunningCatalog(status) || context_.host.GetClusterId()) return;
+  if (cluster_vote_.FindMajority() == cluster_id) {
+    context_.host.JoinCluster(cluster_id);
+    context_.runtime.metrics.CountEvent("master_cluster_adoptions_total");
+    context_.runtime.logger.LogInfo("Joined cluster %016x of master %s; waiting for its catalog",
+                                    cluster_id.value(), address);
+  } else if (context_.view.running_time() >= context_.options.liveness_timeout &&
+             !std::exchange(has_logged_vote_, true)) {
+    context_.runtime.logger.LogWarning("Not joining the cluster of master %s: %s", address,
+                                       cluster_vote_.DescribeResults());
   }
 }
 

@@ -44,9 +44,7 @@ class PageBuilder {
     if (is_new) {
       proto::ServerAddress& address = *response_.add_servers();
       address.set_server_id(server_id.value());
-      if (const ServerView* server = view_.FindServer(server_id)) {
-        address.set_address(server->address);
-      }
+      address.set_address(view_.GetRoutingAddress(server_id));
     }
     return entry->second;
   }

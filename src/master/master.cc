@@ -12,6 +12,7 @@
 #include "master/leader.h"
 #include "master/metadata_service.h"
 #include "master/recovery/catalog_recovery.h"
+#include "master/recovery/epoch_monitor.h"
 #include "master/recovery/quarantine_review.h"
 #include "master/status/status_service.h"
 #include "master/view/heartbeat_service.h"
@@ -52,6 +53,7 @@ class MasterServer final : public Master, public replication::HostDelegate {
         step_timer_(runtime.executor),
         host_(std::move(host)) {
     catalog_.SetObserver(view_);
+    view_.set_is_relocated(host_->IsRelocated());
     rpc_server_->SetAuthorizer(authorizer_);
     RegisterLeaderMethods();
     RegisterCatalogRecovery(context_, *rpc_server_);
@@ -80,11 +82,14 @@ class MasterServer final : public Master, public replication::HostDelegate {
     UpdateLeader();
     NYALA_RETURN_IF_ERROR(catalog_.RestoreSnapshot(snapshot.state));
     host_->RaiseFeatureLevel(catalog_.feature_level());
+    host_->RaiseMasterEpoch(catalog_.recovery_timestamp());
     return std::make_unique<CatalogStateMachine>(context_, catalog_, replica,
                                                  [this] { UpdateLeader(); });
   }
 
   void OnReplicaChanged(TabletId /*tablet_id*/) override { UpdateLeader(); }
+  void OnMasterEpochRaised() override { epoch_monitor_.CheckEpoch(); }
+  proto::MasterList GetMasterList() const override { return context_.GetMasterList(); }
 
  private:
   // Registers `handler` to be called as handler(leader, request, call) while this master leads.
@@ -94,6 +99,15 @@ class MasterServer final : public Master, public replication::HostDelegate {
         method, [this, handler](Request request, rpc::ServerCallPtr call) {
           UpdateLeader();
           if (!leader_) return context_.RedirectCall<Response>(*call);
+          if constexpr (requires { request.has_issue_timestamp(); }) {
+            if (request.has_issue_timestamp() &&
+                catalog_.MayHaveLostOutcome(request.request_id(), request.issue_timestamp())) {
+              Response response;
+              response.mutable_error()->set_code(proto::TabletError::RETRY_RECORD_EXPIRED);
+              response.set_issue_timestamp(catalog_.GetIssueTimestamp());
+              return call->Respond(response);
+            }
+          }
           absl::Status status = CheckRequestAccess(catalog_, *call, request);
           if (!status.ok()) return call->RespondWithError(status);
           audit_log_.RecordRequest(request, *call);
@@ -224,6 +238,7 @@ class MasterServer final : public Master, public replication::HostDelegate {
   }
 
   void RunTick() {
+    if (!epoch_monitor_.CheckEpoch()) return;
     const MonotonicTime now = runtime_.clock.GetMonotonicTime();
     command_router_.UpdateReachability();
     view_.AdvanceTime(now - std::exchange(last_tick_time_, now));
@@ -234,6 +249,11 @@ class MasterServer final : public Master, public replication::HostDelegate {
     }
     heartbeat_service_.UpdateLeavingServers();
     cluster_initializer_.SearchForCluster();
+    epoch_monitor_.PollTabletServers();
+    if (host_->IsRelocated() && host_->IsActive() && view_.HasHeardAllServers()) {
+      host_->FinishRelocation();
+      view_.set_is_relocated(false);
+    }
     RunStep();
     status_service_.RunTick();
     server_state_logger_.LogChanges(view_, runtime_.logger);
@@ -251,6 +271,7 @@ class MasterServer final : public Master, public replication::HostDelegate {
   CommandRouter command_router_;
   MasterContext context_;
   ClusterInitializer cluster_initializer_;
+  EpochMonitor epoch_monitor_{context_};
   HeartbeatService heartbeat_service_;
   MetadataService metadata_service_;
   std::optional<Leader> leader_;
@@ -276,6 +297,7 @@ absl::StatusOr<std::unique_ptr<Master>> Master::Start(const Runtime& runtime,
   NYALA_ASSIGN_OR_RETURN(std::unique_ptr<rpc::RpcServer> rpc_server,
                          rpc::RpcServer::Listen(runtime, options.listen_address));
   options.host.is_master = true;
+  options.host.master_addresses = options.master_addresses;
   if (options.host.advertised_address.empty()) {
     options.host.advertised_address = rpc_server->GetAddress();
   }

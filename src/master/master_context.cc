@@ -41,10 +41,30 @@ std::vector<proto::ServerAddress> MasterContext::ListMasters() const {
   return masters;
 }
 
+proto::MasterList MasterContext::GetMasterList() const {
+  proto::MasterList list;
+  list.set_configuration_index(GetMasterConfiguration().index);
+  for (const proto::ServerAddress& master : ListMasters()) {
+    if (!master.address().empty()) list.add_member_addresses(master.address());
+  }
+  list.mutable_configured_addresses()->Assign(options.master_addresses.begin(),
+                                              options.master_addresses.end());
+  return list;
+}
+
+rpc::CallOptions MasterContext::MakeCommandOptions(const proto::ServerAddress& server,
+                                                   Duration timeout) const {
+  return {.address = server.address(),
+          .cluster_id = host.GetClusterId(),
+          .server_id = ServerId(server.server_id()),
+          .timeout = timeout,
+          .master_epoch = catalog.recovery_timestamp()};
+}
+
 proto::ServerAddress MasterContext::GetTabletServerAddress(ServerId server_id) const {
   proto::ServerAddress address;
   address.set_server_id(server_id.value());
-  if (const ServerView* server = view.FindServer(server_id)) address.set_address(server->address);
+  address.set_address(view.GetRoutingAddress(server_id));
   return address;
 }
 

@@ -28,6 +28,7 @@ struct MasterContext {
   // The catalog's committed configuration, which is empty without a replica, and its members.
   Configuration GetMasterConfiguration() const;
   std::vector<proto::ServerAddress> ListMasters() const;
+  proto::MasterList GetMasterList() const;
 
   proto::ServerAddress GetTabletServerAddress(ServerId server_id) const;
 
@@ -35,13 +36,16 @@ struct MasterContext {
   // compares the index with `applied_index` in its next step, and reads the outcome from `catalog`.
   LogIndex ProposeCommand(proto::CatalogCommand command) const;
 
+  // For every request for which rpc::IsMasterCommand() holds.
+  rpc::CallOptions MakeCommandOptions(const proto::ServerAddress& server, Duration timeout) const;
+
   // `on_reply` is as in RpcClient::Call().
   template <typename Response, typename OnReply>
   void CallTabletServer(ServerId server_id, proto::Method method,
                         const google::protobuf::MessageLite& request, OnReply on_reply) const {
-    const rpc::CallOptions call_options{GetTabletServerAddress(server_id).address(),
-                                        host.GetClusterId(), server_id, options.rpc_timeout};
-    command_client.Call<Response>(call_options, method, request, std::move(on_reply));
+    command_client.Call<Response>(
+        MakeCommandOptions(GetTabletServerAddress(server_id), options.rpc_timeout), method, request,
+        std::move(on_reply));
   }
 
   // Asks whichever server listens at `address` for its status. `on_done` takes an
@@ -50,9 +54,15 @@ struct MasterContext {
   void IdentifyServer(const std::string& address, OnDone on_done) const {
     proto::GetServerStatusRequest request;
     request.set_include_replicas(true);
+    request.set_include_masters(true);
     rpc_client.Call<proto::GetServerStatusResponse>(
         {.address = address, .timeout = options.rpc_timeout}, proto::METHOD_GET_SERVER_STATUS,
-        request, {}, std::move(on_done));
+        request, {}, [this, on_done = std::move(on_done)](auto reply) mutable {
+          if (reply.ok() && ClusterId(reply->message.cluster_id()) == host.GetClusterId()) {
+            host.RaiseMasterEpoch(reply->message.master_epoch());
+          }
+          on_done(std::move(reply));
+        });
   }
 
   // Answers `call` with NOT_LEADER.

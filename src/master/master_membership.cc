@@ -68,7 +68,8 @@ void MasterMembership::RenewIdentity(ServerId server_id, const std::string& addr
   proto::RenewIdentityRequest request;
   *request.mutable_configuration() = ToProto(context_.GetMasterConfiguration());
   context_.rpc_client.Call<proto::RenewIdentityResponse>(
-      {.address = address, .server_id = server_id, .timeout = context_.options.rpc_timeout},
+      context_.MakeCommandOptions(replication::MakeServerAddress(server_id, address),
+                                  context_.options.rpc_timeout),
       proto::METHOD_RENEW_IDENTITY, request, {}, [](const auto& /*reply*/) {});
 }
 

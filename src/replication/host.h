@@ -61,6 +61,18 @@ class Host : public ReplicaRegistry, public BootValidator, public RecoveryServic
   // Records the cluster ID, which never changes. The host accepts no peer before this.
   virtual void JoinCluster(ClusterId cluster_id) = 0;
 
+  // The timestamp of the last recovery of the masters that this server knows of, or zero. It is
+  // durable and never falls. The host refuses the commands of masters with a lower epoch.
+  virtual Timestamp GetMasterEpoch() const = 0;
+  virtual void RaiseMasterEpoch(Timestamp epoch) = 0;
+
+  // A server that starts with another address and wholly other master addresses may run on a copy
+  // of a disk, beside the original cluster. It forgets the stored addresses of other servers. A
+  // master, whose catalog has more of them, counts as relocated until FinishRelocation(), also
+  // across restarts.
+  virtual bool IsRelocated() const = 0;
+  virtual void FinishRelocation() = 0;
+
   // Runs `task` once everything that the host has recorded so far is durable.
   virtual void RunAfterSync(Task task) = 0;
 

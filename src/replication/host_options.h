@@ -49,10 +49,11 @@ struct HostOptions {
 
   std::string data_directory;
   std::string advertised_address;
-  std::string http_address;  // Only reported to the masters.
-  bool is_master = false;    // A data directory opens only in the role that created it.
-  std::string location;      // The failure domain, if it is known.
-  std::string machine_id;    // Equal for all processes under one kernel. Empty if unknown.
+  std::vector<std::string> master_addresses;  // The role's. See Host::IsRelocated().
+  std::string http_address;                   // Only reported to the masters.
+  bool is_master = false;  // A data directory opens only in the role that created it.
+  std::string location;    // The failure domain, if it is known.
+  std::string machine_id;  // Equal for all processes under one kernel. Empty if unknown.
   // Witnesses that an operator has declared lost for good. See BootValidator::DeclareServerLost().
   std::vector<ServerId> lost_witness_ids;
 

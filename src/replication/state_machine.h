@@ -11,6 +11,7 @@
 #include "absl/status/statusor.h"
 #include "base/ids.h"
 #include "base/shared_buffer.h"
+#include "proto/common.pb.h"
 #include "replication/common_state.h"
 #include "runtime/executor.h"
 #include "storage/extent_store.h"
@@ -115,6 +116,10 @@ class HostDelegate {
 
   // The replica was created or deleted, or its leadership or committed configuration changed.
   virtual void OnReplicaChanged(TabletId tablet_id) = 0;
+
+  // See Host::GetMasterEpoch().
+  virtual void OnMasterEpochRaised() {}
+  virtual proto::MasterList GetMasterList() const { return {}; }
 
   // Returns the common state with which a forced recovery founds the group of a replica that has
   // `state`. The replica may have missed changes that took effect.

@@ -44,6 +44,25 @@ PeerRole GetRequiredRole(proto::Method method) {
   }
 }
 
+bool IsMasterCommand(proto::Method method) {
+  switch (method) {
+    case proto::METHOD_REPLACE_REPLICA:
+    case proto::METHOD_TRANSFER_LEADERSHIP:
+    case proto::METHOD_RECOVER_REPLICAS:
+    case proto::METHOD_RENEW_IDENTITY:
+    case proto::METHOD_CREATE_REPLICAS:
+    case proto::METHOD_DELETE_REPLICAS:
+    case proto::METHOD_ALTER_TABLETS:
+    case proto::METHOD_SPLIT_TABLETS:
+    case proto::METHOD_DERIVE_REPLICAS:
+    case proto::METHOD_STORE_ACCESS_POLICY:
+    case proto::METHOD_PURGE_SERVER:
+      return true;
+    default:
+      return false;
+  }
+}
+
 // PermissionDenied would tell the client that the address belongs to another cluster.
 absl::Status MakeMissingRoleError(proto::Method method, PeerRole required_role, PeerRole role) {
   return absl::UnauthenticatedError(absl::StrFormat(

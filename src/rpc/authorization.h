@@ -11,4 +11,7 @@ PeerRole GetRequiredRole(proto::Method method);
 
 absl::Status MakeMissingRoleError(proto::Method method, PeerRole required_role, PeerRole role);
 
+// Whether only masters send `method`, and it changes or deletes something on its recipient.
+bool IsMasterCommand(proto::Method method);
+
 }  // namespace nyala::rpc

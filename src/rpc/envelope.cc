@@ -22,8 +22,9 @@ size_t GetPaddingBytes(size_t prefix_bytes) { return -prefix_bytes % kAttachment
 
 // Follows message.ByteSizeLong(), which returned `message_bytes` and cached the nested sizes.
 void AppendMessage(std::string& output, const google::protobuf::MessageLite& message,
-                   size_t message_bytes) {
-  AppendVarint(output, message_bytes);
+                   size_t message_bytes, std::string_view extra_fields = {}) {
+  AppendVarint(output, message_bytes + extra_fields.size());
+  output.append(extra_fields);
   const size_t offset = output.size();
   output.resize(offset + message_bytes);
   message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(output.data() + offset));
@@ -31,8 +32,8 @@ void AppendMessage(std::string& output, const google::protobuf::MessageLite& mes
 
 }  // namespace
 
-std::string EncodeRequest(const RequestHeader& header,
-                          const google::protobuf::MessageLite& message) {
+std::string EncodeRequest(const RequestHeader& header, const google::protobuf::MessageLite& message,
+                          std::string_view extra_fields) {
   const size_t message_bytes = message.ByteSizeLong();
   std::string output;
   output.reserve(kMaxHeaderBytes + message_bytes);
@@ -44,7 +45,7 @@ std::string EncodeRequest(const RequestHeader& header,
                                            (header.user_name.empty() ? 0 : kUserNameFlag)));
   if (!header.user_name.empty()) AppendLengthPrefixed(output, header.user_name);
   if (header.route == Route::kToRelay) AppendLengthPrefixed(output, header.target_address);
-  AppendMessage(output, message, message_bytes);
+  AppendMessage(output, message, message_bytes, extra_fields);
   return output;
 }
 

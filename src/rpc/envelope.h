@@ -60,9 +60,10 @@ struct ResponseEnvelope {
   std::string_view attachment;
 };
 
-// Each returns the part of the body that precedes the attachment.
-std::string EncodeRequest(const RequestHeader& header,
-                          const google::protobuf::MessageLite& message);
+// Each returns the part of the body that precedes the attachment. `extra_fields` are encoded
+// Protobuf fields that extend `message`.
+std::string EncodeRequest(const RequestHeader& header, const google::protobuf::MessageLite& message,
+                          std::string_view extra_fields = {});
 std::string EncodeResponse(uint64_t call_id, const google::protobuf::MessageLite& message);
 std::string EncodeErrorResponse(uint64_t call_id, const absl::Status& status);
 

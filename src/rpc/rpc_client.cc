@@ -10,6 +10,7 @@
 #include "absl/strings/str_format.h"
 #include "base/callback_guard.h"
 #include "base/coding.h"
+#include "proto/common.pb.h"
 #include "rpc/envelope.h"
 #include "rpc/frame_connection.h"
 #include "rpc/round_trip_prober.h"
@@ -24,6 +25,13 @@ constexpr int kRoundTripsPerSilenceTimeout = 4;
 // A smaller frame that arrives in parts shows a lost packet rather than a slow link.
 constexpr size_t kMinTransferBytes = 16 * kKiB;
 constexpr Duration kMaxExpectedUploadDelay = 2s;
+
+std::string EncodeCommandHeader(std::optional<Timestamp> master_epoch) {
+  if (!master_epoch) return "";
+  proto::CommandHeader header;
+  header.set_master_epoch(*master_epoch);
+  return header.SerializeAsString();
+}
 
 class FrameRpcClient final : public RpcClient {
  public:
@@ -157,7 +165,7 @@ void FrameRpcClient::CallRaw(const CallOptions& options, proto::Method method,
       {call_id, static_cast<uint64_t>(method), timeout, options.cluster_id, options.server_id,
        options.route == Route::kFromRelay ? options.original_caller_id : caller_id_, options.route,
        options.target_address, options.user_name.empty() ? options_.user_name : options.user_name},
-      request);
+      request, EncodeCommandHeader(options.master_epoch));
   if (absl::Status status = CheckBodySize(prefix, attachment); !status.ok()) {
     status.SetPayload(kNeverSentPayloadKey, absl::Cord());
     runtime_.executor.Post(

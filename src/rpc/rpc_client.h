@@ -4,6 +4,7 @@
 #include <google/protobuf/message_lite.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -40,6 +41,7 @@ struct CallOptions {
   // delivers responses that may precede this call's. A retry would only queue behind those bytes.
   bool excludes_transfer_time = false;
   std::string user_name;  // See RequestHeader. If empty, that of RpcClientOptions applies.
+  std::optional<Timestamp> master_epoch;  // See proto::CommandHeader.
 };
 
 template <typename Response>

@@ -12,6 +12,7 @@
 #include "absl/strings/strip.h"
 #include "base/check.h"
 #include "base/coding.h"
+#include "proto/common.pb.h"
 #include "rpc/authorization.h"
 #include "rpc/authorizer.h"
 #include "rpc/envelope.h"
@@ -93,6 +94,9 @@ class FrameRpcServer final : public RpcServer {
   void SetPeerHandler(PeerHandler handler) override { peer_handler_ = std::move(handler); }
   void SetRelayHandler(RelayHandler handler) override { relay_handler_ = std::move(handler); }
   void SetAuthorizer(Authorizer& authorizer) override { authorizer_ = &authorizer; }
+  void SetEpochValidator(EpochValidator validator) override {
+    epoch_validator_ = std::move(validator);
+  }
   void SetRequestObserver(RequestObserver observer) override {
     request_observer_ = std::move(observer);
   }
@@ -125,6 +129,7 @@ class FrameRpcServer final : public RpcServer {
   void HandlePeerHello(Connection& connection, SharedBuffer hello);
   absl::Status AdmitRequest(const Connection& connection, const RequestHeader& header) const;
   absl::Status AdmitUser(const RequestHeader& header) const;
+  absl::Status AdmitCommand(std::string_view request);
   void RecordRefusal(const ServerCall& call, proto::Method method, const absl::Status& status);
   bool ShouldRelay(const RequestHeader& header) const {
     return header.route == Route::kToRelay && relay_handler_ &&
@@ -149,6 +154,7 @@ class FrameRpcServer final : public RpcServer {
   PeerHandler peer_handler_;
   RelayHandler relay_handler_;
   RequestObserver request_observer_;
+  EpochValidator epoch_validator_;
   Authorizer* authorizer_ = nullptr;
   RefusalLog refusal_log_{runtime_};
   // The only owners, apart from running callbacks.
@@ -377,6 +383,9 @@ void FrameRpcServer::HandleRequest(const std::shared_ptr<Connection>& connection
   absl::Status status = AdmitRequest(*connection, header);
   if (status.ok() && call->user_name()) status = AdmitUser(header);
   if (status.ok()) status = CheckRequestLimits(method, request->message);
+  if (status.ok() && epoch_validator_ && IsMasterCommand(method) && !ShouldRelay(header)) {
+    status = AdmitCommand(request->message);
+  }
   if (!status.ok()) {
     if (absl::IsUnauthenticated(status)) RecordRefusal(*call, method, status);
     return call->RespondWithError(status);
@@ -431,6 +440,15 @@ absl::Status FrameRpcServer::AdmitRequest(const Connection& connection,
   }
   return identity.role < required_role ? MakeMissingRoleError(method, required_role, identity.role)
                                        : absl::OkStatus();
+}
+
+absl::Status FrameRpcServer::AdmitCommand(std::string_view request) {
+  proto::CommandHeader header;
+  if (!header.ParseFromArray(request.data(), static_cast<int>(request.size()))) {
+    return absl::InvalidArgumentError("malformed request");
+  }
+  return epoch_validator_(header.has_master_epoch() ? std::optional(header.master_epoch())
+                                                    : std::nullopt);
 }
 
 void FrameRpcServer::RecordRefusal(const ServerCall& call, proto::Method method,

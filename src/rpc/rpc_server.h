@@ -110,6 +110,7 @@ class RpcServer {
   using RelayHandler =
       absl::AnyInvocable<void(const RequestHeader&, std::string_view request, ServerCallPtr)>;
   using RequestObserver = absl::AnyInvocable<void(const RequestHeader&)>;
+  using EpochValidator = absl::AnyInvocable<absl::Status(std::optional<Timestamp> master_epoch)>;
   using PeerHandler =
       absl::AnyInvocable<void(std::unique_ptr<FrameConnection>, SharedBuffer hello)>;
 
@@ -156,6 +157,9 @@ class RpcServer {
 
   // Without an authorizer, users are refused, and no certificate is revoked.
   virtual void SetAuthorizer(Authorizer& authorizer) = 0;
+
+  // A master's command is refused with the error that `validator` gives for its CommandHeader.
+  virtual void SetEpochValidator(EpochValidator validator) = 0;
 
   // Sees each admitted request before its handler does.
   virtual void SetRequestObserver(RequestObserver observer) = 0;

@@ -107,6 +107,8 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
     purge_service_.OnReplicaChanged(tablet_id);
   }
 
+  proto::MasterList GetMasterList() const override { return reporter_->master_list(); }
+
   absl::StatusOr<replication::CommonStateRef> UpdateRecoveredState(
       replication::CommonStateRef state, const proto::RecoverReplicasRequest& request) override {
     NYALA_ASSIGN_OR_RETURN(const auto table, context_.tables.InternTable(state));
@@ -267,6 +269,7 @@ absl::StatusOr<std::unique_ptr<TabletServer>> TabletServer::Start(const Runtime&
   options.host.is_master = false;
   options.host.group.is_ready_before_first_commit = true;
   options.host.location = options.location;
+  options.host.master_addresses = options.master_addresses;
   if (options.host.advertised_address.empty()) {
     options.host.advertised_address = rpc_server->GetAddress();
   }

@@ -28,10 +28,13 @@ absl::Status CheckCommonFeatureLevel(const proto::ServerInfo& server) {
 
 }  // namespace
 
-MasterClient::MasterClient(CoreContext& context)
+MasterClient::MasterClient(CoreContext& context,
+                           MasterListTracker::AddressLister list_tablet_servers)
     : context_(context),
       request_count_(context.runtime().metrics.GetMetric("master_requests_total")),
       prober_(context, [](Server&) {}),
+      cluster_vote_(context.options().master_addresses),
+      list_tracker_(context, std::move(list_tablet_servers)),
       any_master_index_(context.runtime().random.GenerateBelow(
           std::max<size_t>(context.options().master_addresses.size(), 1))) {
   for (const std::string& address : context.options().master_addresses) {
@@ -50,6 +53,9 @@ void MasterClient::StartAttempt(const CallRef& call) {
                         "still take effect; `nyala cluster check` shows what it waits for")));
   }
   if (now >= call->deadline || masters_.empty()) {
+    if (!context_.cluster_id() && cluster_vote_.IsUndecided()) {
+      call->last_error = cluster_vote_.DescribeResults();
+    }
     return FailCall(*call, absl::UnavailableError(
                                absl::StrCat("no leader among the masters ", JoinAddresses(masters_),
                                             " answered in time: ", call->last_error)));
@@ -167,9 +173,18 @@ void MasterClient::ProbeMaster(size_t master_index) {
 void MasterClient::DiscoverCluster(const Attempt& attempt, const rpc::CallOptions& options) {
   using Response = proto::GetServerStatusResponse;
   masters_[attempt.master_index].is_avoided = true;  // Until it answers.
+  proto::GetServerStatusRequest request;
+  request.set_include_masters(true);
   context_.rpc_client().Call<Response>(
-      options, proto::METHOD_GET_SERVER_STATUS, proto::GetServerStatusRequest(), {},
+      options, proto::METHOD_GET_SERVER_STATUS, request, {},
       [this, attempt](absl::StatusOr<rpc::Reply<Response>> reply) {
+        const std::string& address = masters_[attempt.master_index].address;
+        if (reply.ok() && reply->message.is_master()) {
+          cluster_vote_.RecordMaster(address, ClusterId(reply->message.cluster_id()),
+                                     reply->message.master_list());
+        } else {
+          cluster_vote_.RecordFailure(address);
+        }
         const bool is_accepted = AcceptReply(attempt, reply.status());
         if (reply.ok() && reply->message.degradation().reason() != proto::Degradation::NONE) {
           masters_[attempt.master_index].is_avoided = true;
@@ -179,12 +194,27 @@ void MasterClient::DiscoverCluster(const Attempt& attempt, const rpc::CallOption
             return;
           }
         }
-        if (!is_accepted) return;
+        if (!reply.ok() || attempt.call->is_finished) return;
         const Response& status = reply->message;
-        if (absl::Status support = CheckCommonFeatureLevel(status.info()); !support.ok()) {
+        const ClusterId cluster_id(status.is_master() ? status.cluster_id() : 0);
+        const ClusterId chosen_id =
+            context_.cluster_id() ? context_.cluster_id() : cluster_vote_.FindMajority();
+        // The answer to an earlier attempt may complete the majority.
+        const bool is_deciding = cluster_id && cluster_id == chosen_id && !context_.cluster_id();
+        if (!is_accepted && !is_deciding) return;
+        if (cluster_id && cluster_id != chosen_id) {
+          if (!chosen_id && cluster_vote_.IsTied()) {
+            FailCall(*attempt.call, absl::FailedPreconditionError(cluster_vote_.DescribeResults()));
+          } else if (!attempt.is_hedge) {
+            RetryOnNextMaster(attempt, "it is outside the majority of the listed masters");
+          }
+        } else if (absl::Status support = CheckCommonFeatureLevel(status.info()); !support.ok()) {
           FailCall(*attempt.call, std::move(support));
-        } else if (status.is_master() && status.cluster_id() != 0) {
-          if (!context_.cluster_id()) context_.set_cluster_id(ClusterId(status.cluster_id()));
+        } else if (cluster_id) {
+          if (is_deciding) {
+            context_.set_cluster_id(cluster_id);
+            list_tracker_.Start(address, status.master_list());
+          }
           // A server also reports the initial level while a new cluster has none.
           if (const FeatureLevel level = status.info().synced_feature_level();
               level > kInitialFeatureLevel) {
@@ -198,9 +228,8 @@ void MasterClient::DiscoverCluster(const Attempt& attempt, const rpc::CallOption
           attempt.call->has_quarantined_catalog |= status.has_quarantined_data();
           HandleUninitializedMaster(attempt);
         } else {
-          FailCall(*attempt.call,
-                   absl::InvalidArgumentError(absl::StrCat(masters_[attempt.master_index].address,
-                                                           " is a tablet server, not a master")));
+          FailCall(*attempt.call, absl::InvalidArgumentError(
+                                      absl::StrCat(address, " is a tablet server, not a master")));
         }
       });
 }
@@ -236,6 +265,7 @@ bool MasterClient::AcceptReply(const Attempt& attempt, const absl::Status& statu
   // A server of another cluster may have taken over one address, or one certificate has expired.
   const bool is_denial = IsConnectionFailure(status) && !IsTransient(status);
   if (is_denial) call.denying_indexes.insert(attempt.master_index);
+  if (absl::IsPermissionDenied(status)) AddListedMasters();
   if (is_denial ? call.denying_indexes.size() > masters_.size() / 2 : !IsTransient(status)) {
     FailCall(call, status);
   } else if (!attempt.is_hedge) {
@@ -252,6 +282,8 @@ void MasterClient::HandleSuccess(const Attempt& attempt, bool is_current) {
 }
 
 void MasterClient::HandleRedirect(const Attempt& attempt, const proto::TabletError& error) {
+  if (error.code() == proto::TabletError::RETRY_RECORD_EXPIRED)
+    return HandleExpiredRequest(attempt);
   MasterCall& call = *attempt.call;
   call.is_held_by_leader &= attempt.is_hedge;
   const absl::string_view cause =
@@ -283,6 +315,43 @@ std::optional<size_t> MasterClient::FindHintedLeader(const proto::LocationHint& 
   return std::nullopt;
 }
 
+// The listed addresses may be aliases of the configured ones, and even unreachable from here, so
+// they are used only once those have failed.
+void MasterClient::AddListedMasters() {
+  for (const std::string& address : list_tracker_.member_addresses()) {
+    if (std::ranges::find(masters_, address, &Server::address) == masters_.end()) {
+      masters_.push_back({.address = address, .is_master = true});
+    }
+  }
+}
+
+void MasterClient::ObserveIssueTimestamp(Timestamp timestamp) {
+  if (timestamp == 0) return;
+  issue_timestamp_ = timestamp;
+  issue_timestamp_expiry_time_ =
+      context_.scheduler().GetTime() + context_.options().max_issue_timestamp_age;
+}
+
+// With an old timestamp, one lost attempt could already leave the outcome unknown.
+void MasterClient::RenewIssueTimestamp(MasterCall& call) {
+  call.has_issue_timestamp = context_.scheduler().GetTime() < issue_timestamp_expiry_time_;
+  call.set_issue_timestamp(call.has_issue_timestamp ? issue_timestamp_ : 0);
+}
+
+void MasterClient::HandleExpiredRequest(const Attempt& attempt) {
+  MasterCall& call = *attempt.call;
+  if (call.unresolved_attempt_count > 0 || !call.set_issue_timestamp) {
+    return FailCall(
+        call, absl::UnavailableError(
+                  "an earlier attempt of the operation may have taken effect, but the masters no "
+                  "longer have its outcome; check the table before you repeat the operation"));
+  }
+  RenewIssueTimestamp(call);
+  leader_index_ = attempt.master_index;
+  EndAttempt(call);
+  StartAttempt(attempt.call);
+}
+
 void MasterClient::FailCall(MasterCall& call, absl::Status status) {
   call.is_finished = true;
   EndAttempt(call);
@@ -301,10 +370,16 @@ void MasterClient::RetryCall(const Attempt& attempt, absl::string_view cause) {
   EndAttempt(*call);
   TaskScheduler& scheduler = context_.scheduler();
   scheduler.RecordFailure(call->retry);
+  if (call->retry.failure_count > masters_.size()) {
+    list_tracker_.RefreshList();
+    AddListedMasters();
+  }
   if (call->retry.failure_count % (masters_.size() + 1) != 0) {
     StartAttempt(call);
   } else {
-    scheduler.ScheduleRetry(call->retry, [this, call] { StartAttempt(call); });
+    scheduler.ScheduleRetry(call->retry, [this, call, number = call->attempt_number] {
+      if (call->attempt_number == number) StartAttempt(call);
+    });
   }
 }
 

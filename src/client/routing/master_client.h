@@ -10,14 +10,19 @@
 #include <vector>
 
 #include "client/core_context.h"
+#include "client/routing/master_list_tracker.h"
 #include "client/routing/route_prober.h"
 #include "proto/common.pb.h"
+#include "rpc/cluster_vote.h"
 
 namespace nyala::client {
 
 class MasterClient {
  public:
-  explicit MasterClient(CoreContext& context);
+  explicit MasterClient(
+      CoreContext& context, MasterListTracker::AddressLister list_tablet_servers = [] {
+        return std::vector<std::string>();
+      });
 
   // Sends the idempotent `request` until a master answers without a TabletError, or refuses it with
   // a status. Gives Unavailable at `deadline`. Once every master has been tried, `fallback` (if not
@@ -74,17 +79,30 @@ class MasterClient {
     bool has_quarantined_catalog = false;  // One of the masters without a cluster.
     RetryState retry;
     std::string last_error = "no master was tried";
+
+    // For DDL; see proto::CreateTableRequest.
+    absl::AnyInvocable<void(Timestamp)> set_issue_timestamp;
+    bool has_issue_timestamp = false;
+    uint32_t unresolved_attempt_count = 0;  // Of the attempts that a leader may have executed.
   };
 
   template <typename Response>
   struct TypedCall : MasterCall {
     void Send(MasterClient& client, const rpc::CallOptions& options, Attempt attempt) override {
+      if (has_issue_timestamp) ++unresolved_attempt_count;
       client.context_.rpc_client().Call<Response>(
           options, method, *request, {},
-          [this, &client,
-           attempt = std::move(attempt)](absl::StatusOr<rpc::Reply<Response>> reply) {
+          [this, &client, attempt = std::move(attempt), is_resolvable = has_issue_timestamp](
+              absl::StatusOr<rpc::Reply<Response>> reply) mutable {
+            // A leader sends a partial response before it executes DDL.
+            const bool is_refused =
+                reply.ok() ? reply->message.has_error() : rpc::WasNeverSent(reply.status());
+            if (std::exchange(is_resolvable, false) && is_refused) --unresolved_attempt_count;
             const bool is_current = client.AcceptReply(attempt, reply.status());
             if (!reply.ok() || is_finished) return;
+            if constexpr (requires { reply->message.issue_timestamp(); }) {
+              client.ObserveIssueTimestamp(reply->message.issue_timestamp());
+            }
             if (reply->message.has_error()) {
               if (is_current) client.HandleRedirect(attempt, reply->message.error());
             } else if (reply->is_last) {
@@ -107,6 +125,13 @@ class MasterClient {
     const auto call = std::make_shared<TypedCall<Response>>();
     call->method = method;
     call->request = std::make_unique<Request>(std::move(request));
+    if constexpr (requires { request.has_issue_timestamp(); }) {
+      call->set_issue_timestamp = [&message =
+                                       static_cast<Request&>(*call->request)](Timestamp timestamp) {
+        message.set_issue_timestamp(timestamp);
+      };
+      RenewIssueTimestamp(*call);
+    }
     call->deadline = deadline;
     call->on_done = std::move(on_done);
     context_.scheduler().Post([this, call] { StartAttempt(call); });
@@ -137,6 +162,10 @@ class MasterClient {
   void ProbeMaster(size_t master_index);
   void DiscoverCluster(const Attempt& attempt, const rpc::CallOptions& options);
   void HandleUninitializedMaster(const Attempt& attempt);
+  void AddListedMasters();
+  void ObserveIssueTimestamp(Timestamp timestamp);
+  void RenewIssueTimestamp(MasterCall& call);
+  void HandleExpiredRequest(const Attempt& attempt);
   // Returns whether `status` is OK and `attempt` has not ended. Handles any other reply.
   bool AcceptReply(const Attempt& attempt, const absl::Status& status);
   void HandleSuccess(const Attempt& attempt, bool is_current);
@@ -149,7 +178,11 @@ class MasterClient {
   CoreContext& context_;
   Metric& request_count_;
   RouteProber prober_;
-  std::deque<Server> masters_;  // The configured ones, then those from hints.
+  std::deque<Server> masters_;  // The configured ones, then those from hints and lists.
+  rpc::ClusterVote cluster_vote_;
+  MasterListTracker list_tracker_;
+  Timestamp issue_timestamp_ = 0;
+  MonotonicTime issue_timestamp_expiry_time_ = MonotonicTime::min();
   size_t leader_index_ = 0;
   size_t any_master_index_;
 };

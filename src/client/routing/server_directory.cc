@@ -25,6 +25,15 @@ Server* ServerDirectory::FindServer(ServerId server_id) const {
   return entry == servers_.end() ? nullptr : entry->second.get();
 }
 
+std::vector<std::string> ServerDirectory::ListAddresses() const {
+  std::vector<std::string> addresses;
+  for (const auto& [server_id, server] : servers_) {
+    if (!server->address.empty()) addresses.push_back(server->address);
+  }
+  std::ranges::sort(addresses);
+  return addresses;
+}
+
 Server& ServerDirectory::AddServer(const proto::ServerAddress& server, bool is_from_master) {
   std::unique_ptr<Server>& known = servers_[ServerId(server.server_id())];
   if (!known) known = std::make_unique<Server>(Server{.id = ServerId(server.server_id())});

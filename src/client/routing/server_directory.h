@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -32,6 +33,7 @@ class ServerDirectory {
   RouteProber& prober() { return prober_; }
 
   Server* FindServer(ServerId server_id) const;
+  std::vector<std::string> ListAddresses() const;  // Sorted.
 
   // An address from a master replaces the known one. One from a hint does so only for a server that
   // does not answer.

@@ -11,9 +11,12 @@ void AccessService::HandleChangeAccess(const proto::ChangeAccessRequest& request
   }
   proto::CatalogCommand command;
   *command.mutable_change_access() = request;
-  if (context_.ProposeCommand(std::move(command)) == 0) {
+  if (context_.catalog.FindFinishedRequest(request.request_id()) != nullptr) {
+    context_.request_step();
+  } else if (context_.ProposeCommand(std::move(command)) == 0) {
     return context_.RedirectCall<proto::ChangeAccessResponse>(*call);
   }
+  call->RespondPartially(proto::EncodedMessage());  // Tells the client that a leader has the call.
   waiting_calls_.push_back({request.request_id(), std::move(call)});
 }
 

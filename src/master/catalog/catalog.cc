@@ -159,6 +159,7 @@ absl::Status Catalog::ApplyCommand(const proto::CatalogCommand& command, Timesta
                      ", but this program reads version ", kCatalogFormatVersion));
   }
   dropped_names_.ResolveHorizon(timestamp);
+  command_timestamp_ = timestamp;
   switch (command.command_case()) {
     case proto::CatalogCommand::kBeginOperation:
       BeginOperation(command.begin_operation());
@@ -581,6 +582,7 @@ void Catalog::ChangeAccess(const proto::ChangeAccessRequest& request, Timestamp 
 }
 
 void Catalog::RecordRequest(proto::RequestRecord record) {
+  if (record.timestamp() == 0) record.set_timestamp(command_timestamp_);
   const uint64_t request_id = record.request_id();
   const size_t schema_bytes = record.dropped_table().schema().size();
   if (!finished_requests_.try_emplace(request_id, std::move(record)).second) return;
@@ -668,6 +670,21 @@ bool Catalog::IsRequestRunning(uint64_t request_id) const {
 const proto::RequestRecord* Catalog::FindFinishedRequest(uint64_t request_id) const {
   const auto entry = finished_requests_.find(request_id);
   return entry == finished_requests_.end() ? nullptr : &entry->second;
+}
+
+Timestamp Catalog::GetIssueTimestamp() const {
+  const Timestamp floor = std::max<Timestamp>(recovery_timestamp_, 1);
+  if (finished_request_ids_.empty()) return floor;
+  // The newest record has no timestamp if it comes from the snapshot of a master of release 0.5.0.
+  return std::max({floor, finished_requests_.at(finished_request_ids_.front()).timestamp(),
+                   finished_requests_.at(finished_request_ids_.back()).timestamp()});
+}
+
+bool Catalog::MayHaveLostOutcome(uint64_t request_id, Timestamp issue_timestamp) const {
+  if (finished_requests_.contains(request_id) || IsRequestRunning(request_id)) return false;
+  return issue_timestamp == 0 || issue_timestamp < recovery_timestamp_ ||
+         (finished_request_ids_.size() == kMaxRequestRecordCount &&
+          issue_timestamp < finished_requests_.at(finished_request_ids_.front()).timestamp());
 }
 
 const proto::TableInfo* Catalog::FindLastTableInfo(TableId table_id) const {

@@ -199,6 +199,10 @@ class Catalog {
 
   bool IsRequestRunning(uint64_t request_id) const;
   const proto::RequestRecord* FindFinishedRequest(uint64_t request_id) const;
+  // Positive, and below the timestamp of every later outcome. See proto::CreateTableRequest.
+  Timestamp GetIssueTimestamp() const;
+  // Whether the request is unknown, but an eviction or a recovery may have removed its outcome.
+  bool MayHaveLostOutcome(uint64_t request_id, Timestamp issue_timestamp) const;
   // The table's current description, or its last one while the record of its drop is kept. That
   // may lack the schema.
   const proto::TableInfo* FindLastTableInfo(TableId table_id) const;
@@ -265,6 +269,7 @@ class Catalog {
   absl::flat_hash_set<TabletId> reserved_tablet_ids_;  // The children of `reserved_splits_`.
   std::deque<uint64_t> dropped_schema_request_ids_;    // The records with a schema, oldest first.
   size_t dropped_schema_bytes_ = 0;
+  Timestamp command_timestamp_ = 0;  // Of the command that is being applied.
 };
 
 }  // namespace nyala::master

@@ -7,17 +7,18 @@ namespace {
 
 // Sends the response type of `request`. Either pointer may be null.
 void SendResponse(const DdlRequest& request, rpc::ServerCall& call, const proto::TabletError* error,
-                  const proto::TableInfo* table, FeatureLevel feature_level = 0) {
+                  const proto::TableInfo* table, const Catalog& catalog) {
   const auto send = [&](auto response) {
     if (error != nullptr) *response.mutable_error() = *error;
     if constexpr (requires { response.mutable_table(); }) {
       if (table != nullptr) *response.mutable_table() = *table;
     }
+    response.set_issue_timestamp(catalog.GetIssueTimestamp());
     call.Respond(response);
   };
   if (std::holds_alternative<proto::CreateTableRequest>(request)) {
     proto::CreateTableResponse response;
-    response.set_feature_level(feature_level);
+    response.set_feature_level(catalog.feature_level());
     send(std::move(response));
   } else if (std::holds_alternative<proto::AlterTableRequest>(request)) {
     send(proto::AlterTableResponse());
@@ -37,7 +38,7 @@ void DdlService::AddCall(DdlRequest request, rpc::ServerCallPtr call) {
   }
   if (waiting_calls_.size() >= context_.options.max_waiting_request_count) {
     const proto::TabletError error = context_.MakeOverloadedError();
-    SendResponse(request, *call, &error, nullptr);
+    SendResponse(request, *call, &error, nullptr, context_.catalog);
     return;
   }
   call->RespondPartially(proto::EncodedMessage());  // Tells the client that a leader has the call.
@@ -60,7 +61,7 @@ void DdlService::RunStep() {
           "the operation has not finished; it needs a majority of each of the table's tablets"));
       return true;
     }
-    if (decision_index_ <= context_.applied_index &&
+    if (decision_index_ <= context_.applied_index && !waiting.policy_version &&
         !context_.catalog.IsRequestRunning(waiting.request_id)) {
       DecideRequest(waiting);
     }
@@ -84,12 +85,17 @@ void DdlService::RollRanges() {
 void DdlService::RedirectCalls() {
   const proto::TabletError error = context_.MakeNotLeaderError();
   for (const WaitingCall& waiting : waiting_calls_) {
-    SendResponse(waiting.request, *waiting.call, &error, nullptr);
+    SendResponse(waiting.request, *waiting.call, &error, nullptr, context_.catalog);
   }
   waiting_calls_.clear();
 }
 
 void DdlService::DecideRequest(const WaitingCall& waiting) {
+  // A rename may need no tablet server, but only those know whether this group has been replaced.
+  if (std::holds_alternative<proto::AlterTableRequest>(waiting.request) &&
+      context_.catalog.tablets().size() > 0 && !context_.view.HasLiveServer()) {
+    return;
+  }
   const DdlEnvironment environment = GetEnvironment();
   OperationPlan plan = std::visit(
       [&](const auto& request) { return PlanOperation(environment, request); }, waiting.request);
@@ -116,7 +122,7 @@ void DdlService::RespondWithOutcome(const WaitingCall& waiting,
   if (table != nullptr && table->schema().empty()) {
     return waiting.call->RespondWithError(MakeTableNotFoundError(TableId(record.table_id())));
   }
-  SendResponse(waiting.request, *waiting.call, nullptr, table, context_.catalog.feature_level());
+  SendResponse(waiting.request, *waiting.call, nullptr, table, context_.catalog);
 }
 
 }  // namespace nyala::master

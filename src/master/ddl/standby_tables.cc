@@ -52,6 +52,7 @@ absl::Status SetSchemaVersion(const schema::Schema& schema, schema::SchemaVersio
 
 bool ChangesOnlyNameOrFlag(proto::AlterTableRequest request) {
   request.clear_request_id();
+  request.clear_issue_timestamp();
   request.clear_table_id();
   request.clear_new_name();
   request.clear_is_read_only();

@@ -125,9 +125,10 @@ class CatalogRebuild : public std::enable_shared_from_this<CatalogRebuild> {
 
   void RunNextStage() {
     static constexpr std::array kStages = {
-        &CatalogRebuild::CheckOtherMasters,  &CatalogRebuild::PlanCatalog,
-        &CatalogRebuild::JoinCluster,        &CatalogRebuild::BanLostServers,
-        &CatalogRebuild::CreateEmptyTablets, &CatalogRebuild::BootstrapGroup};
+        &CatalogRebuild::CheckOtherMasters, &CatalogRebuild::PlanCatalog,
+        &CatalogRebuild::JoinCluster,       &CatalogRebuild::FenceFormerMasters,
+        &CatalogRebuild::BanLostServers,    &CatalogRebuild::CreateEmptyTablets,
+        &CatalogRebuild::BootstrapGroup};
     constexpr size_t kReadOnlyStageCount = 2;
     if (stage_index_ == (request_.step() == Request::PLAN ? kReadOnlyStageCount : kStages.size())) {
       return context_.host.RunAfterSync(
@@ -148,8 +149,11 @@ class CatalogRebuild : public std::enable_shared_from_this<CatalogRebuild> {
                         const google::protobuf::MessageLite& request) {
     ++open_call_count_;
     context_.rpc_client.Call<ServerResponse>(
-        {inventory_.server_addresses.at(server_id), ClusterId(response_.cluster_id()), server_id,
-         context_.options.rpc_timeout},
+        {.address = inventory_.server_addresses.at(server_id),
+         .cluster_id = ClusterId(response_.cluster_id()),
+         .server_id = server_id,
+         .timeout = context_.options.rpc_timeout,
+         .master_epoch = plan_.snapshot.recovery_timestamp()},
         method, request, {},
         [self = shared_from_this()](const auto& reply) { self->FinishCall(reply.status()); });
   }
@@ -215,6 +219,29 @@ class CatalogRebuild : public std::enable_shared_from_this<CatalogRebuild> {
     return absl::OkStatus();
   }
 
+  // Every server stores the epoch before the new group exists, and then refuses the commands of
+  // all earlier groups. The response to a deletion follows a sync, even if it lists no replica.
+  absl::Status FenceFormerMasters() {
+    NYALA_RETURN_IF_ERROR(CheckOtherRecoveries());
+    context_.host.RaiseMasterEpoch(plan_.snapshot.recovery_timestamp());
+    for (const auto& [server_id, description] : survey_.descriptions) {
+      CallTabletServer<proto::DeleteReplicasResponse>(server_id, proto::METHOD_DELETE_REPLICAS,
+                                                      proto::DeleteReplicasRequest());
+    }
+    return absl::OkStatus();
+  }
+
+  // A repeated command may overlap the first one.
+  absl::Status CheckOtherRecoveries() const {
+    if (context_.FindCatalogReplica() != nullptr) {
+      return absl::FailedPreconditionError("the master has joined another group meanwhile");
+    }
+    if (context_.host.GetMasterEpoch() > plan_.snapshot.recovery_timestamp()) {
+      return absl::UnavailableError("a later recovery has started meanwhile");
+    }
+    return absl::OkStatus();
+  }
+
   // Every server stores the bans before the new group exists. So no lost replica can return, and a
   // later recovery finds the bans whichever copy it starts from.
   absl::Status BanLostServers() {
@@ -260,9 +287,7 @@ class CatalogRebuild : public std::enable_shared_from_this<CatalogRebuild> {
   absl::Status BootstrapGroup() {
     proto::CatalogSnapshot& snapshot = plan_.snapshot;
     replication::Host& host = context_.host;
-    if (context_.FindCatalogReplica() != nullptr) {
-      return absl::FailedPreconditionError("the master has joined another group meanwhile");
-    }
+    NYALA_RETURN_IF_ERROR(CheckOtherRecoveries());
     std::set<uint64_t> retired_ids(request_.former_master_ids().begin(),
                                    request_.former_master_ids().end());
     retired_ids.insert(snapshot.retired_master_ids().begin(), snapshot.retired_master_ids().end());

@@ -204,8 +204,7 @@ void TabletRecovery::SendBans(const RecoveryRef& recovery) {
   recovery->open_call_count = recipients.size();
   for (const proto::ServerAddress& server : recipients) {
     context_.command_client.Call<proto::RecoverReplicasResponse>(
-        {server.address(), context_.host.GetClusterId(), ServerId(server.server_id()), kBanTimeout},
-        proto::METHOD_RECOVER_REPLICAS, request,
+        context_.MakeCommandOptions(server, kBanTimeout), proto::METHOD_RECOVER_REPLICAS, request,
         guard_.Wrap([this, recovery](const auto& /*reply*/) {
           if (--recovery->open_call_count != 0) return;
           RecoverChildren(recovery,

@@ -385,6 +385,24 @@ const ServerView* ClusterView::FindServer(ServerId server_id) const {
   return entry == server_index_.end() ? nullptr : entry->second;
 }
 
+std::string ClusterView::GetRoutingAddress(ServerId server_id) const {
+  const ServerView* server = FindServer(server_id);
+  if (server == nullptr || (is_relocated_ && server->directory_counter == 0)) return "";
+  return server->address;
+}
+
+bool ClusterView::HasHeardAllServers() const {
+  return std::ranges::all_of(catalog_.servers(), [&](const auto& entry) {
+    const ServerView* server = FindServer(entry.first);
+    return server != nullptr && server->directory_counter != 0 &&
+           server->address == entry.second.address();
+  });
+}
+
+bool ClusterView::HasLiveServer() const {
+  return std::ranges::any_of(servers(), [](const auto& entry) { return entry.second.IsLive(); });
+}
+
 const ServerView* ClusterView::FindServerByAddress(const std::string& address) const {
   for (const auto& [server_id, server] : servers_) {
     if (server.address == address && ComputeState(server) != ServerState::kLost) return &server;

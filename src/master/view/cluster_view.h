@@ -165,6 +165,13 @@ class ClusterView final : public CatalogObserver {
   const std::map<ServerId, ServerView>& servers() const { return servers_; }
   const ServerView* FindServer(ServerId server_id) const;
   const ServerView* FindServerByAddress(const std::string& address) const;
+
+  // Where commands and clients may go. Empty for an unknown server and, on a relocated master, for
+  // one that has sent no heartbeat. See Host::IsRelocated().
+  std::string GetRoutingAddress(ServerId server_id) const;
+  bool HasHeardAllServers() const;
+  void set_is_relocated(bool is_relocated) { is_relocated_ = is_relocated; }
+  bool HasLiveServer() const;
   bool IsServerLive(ServerId server_id) const;
   // Whether operators see the server. A lost one is listed until its last replica is replaced.
   bool IsServerListed(const ServerView& server) const;
@@ -265,6 +272,7 @@ class ClusterView final : public CatalogObserver {
   const Catalog& catalog_;
   const MasterOptions& options_;
   bool spans_kernels_ = false;
+  bool is_relocated_ = false;
   Duration running_time_{};
   Duration registration_start_time_{};
   std::map<ServerId, ServerView> servers_;

@@ -103,6 +103,16 @@ absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
       context_.catalog.feature_level(),
       {info.version().c_str(), {info.min_feature_level(), info.max_feature_level()}}));
   response.set_feature_level(context_.catalog.feature_level());
+  if (request.is_choosing_cluster()) {
+    *response.mutable_master_list() = context_.GetMasterList();
+    return response;
+  }
+  context_.host.RaiseMasterEpoch(request.master_epoch());
+  response.set_master_epoch(context_.host.GetMasterEpoch());
+  if (context_.FindCatalogReplica() != nullptr &&
+      response.master_epoch() > context_.catalog.recovery_timestamp()) {
+    return absl::UnavailableError("`nyala master recover` has replaced this master's group");
+  }
 
   const uint64_t boot_id = context_.host.GetBootId().value();
   if (request.rolled_back_master_boot_id() == boot_id) {
@@ -152,6 +162,7 @@ absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
   for (proto::ServerAddress& master : context_.ListMasters()) {
     *response.add_masters() = std::move(master);
   }
+  response.set_master_configuration_index(context_.GetMasterConfiguration().index);
   AddDirectoryChanges(server_id, request.directory_version(), response);
   AddSuspectServers(response);
   AddAccessPolicy(request.access_policy_version(), response);
@@ -301,6 +312,7 @@ void HeartbeatService::AddDirectoryChanges(ServerId recipient_id,
   }
   const auto& directory = context_.view.directory();
   const auto& peers = context_.catalog.load().GetServerLoad(recipient_id).shared_tablet_counts;
+  const auto& witness_ids = context_.view.FindServer(recipient_id)->info.witnesses().server_ids();
   const uint64_t max_sample_distance =
       UINT64_MAX / std::max<size_t>(1, directory.size() / kDirectorySampleSize);
   for (auto entry = directory.upper_bound(version.counter());
@@ -310,7 +322,7 @@ void HeartbeatService::AddDirectoryChanges(ServerId recipient_id,
     const auto [server_id, has_moved] = entry->second;
     // Server IDs are random.
     if (has_moved || server_id.value() - recipient_id.value() <= max_sample_distance ||
-        peers.contains(server_id)) {
+        peers.contains(server_id) || std::ranges::count(witness_ids, server_id.value()) != 0) {
       *response.add_changed_servers() = context_.GetTabletServerAddress(server_id);
     }
     version.set_counter(entry->first);

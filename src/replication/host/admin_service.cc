@@ -53,6 +53,11 @@ void GetServerStatus(Host& host, ReplicaSet& replicas, size_t unreadable_block_c
   response.set_has_damaged_log(!replicas.dependencies().server_state.damaged_replicas().empty());
   response.set_has_unreadable_log(response.has_damaged_log() && unreadable_block_count > 0);
   *response.mutable_info() = host.GetServerInfo();
+  response.set_master_epoch(state.master_epoch());
+  response.set_address(state.GetAddress(state.server_id()));
+  if (request.include_masters()) {
+    *response.mutable_master_list() = replicas.dependencies().environment.delegate->GetMasterList();
+  }
   if (request.include_replicas()) {
     for (const auto& [tablet_id, replica] : replicas.replicas()) {
       proto::ReplicaStatus& status = *response.add_replicas() = GetDetailedStatus(*replica);

@@ -67,6 +67,8 @@ class AssembledHost final : public Host {
     }
 
     environment_.rpc_server.SetIdentity(GetClusterId(), GetServerId());
+    environment_.rpc_server.SetEpochValidator(
+        [this](std::optional<Timestamp> epoch) { return server_state_.AdmitMasterEpoch(epoch); });
     RegisterAdminService(*this, replicas_, catch_up_sender_, data_.unreadable_block_count);
     NYALA_RETURN_IF_ERROR(retainer_.Start());
     rebuilder_.Start();
@@ -119,6 +121,11 @@ class AssembledHost final : public Host {
     server_state_.SetClusterId(cluster_id);
     environment_.rpc_server.SetIdentity(cluster_id, GetServerId());
   }
+
+  Timestamp GetMasterEpoch() const override { return server_state_.master_epoch(); }
+  void RaiseMasterEpoch(Timestamp epoch) override { server_state_.RaiseMasterEpoch(epoch); }
+  bool IsRelocated() const override { return server_state_.identity().is_relocated(); }
+  void FinishRelocation() override { server_state_.FinishRelocation(); }
 
   void RunAfterSync(Task task) override { log_.RunAfterSync(std::move(task)); }
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "absl/strings/str_format.h"
 #include "replication/log/log_record.h"
 #include "replication/proto_conversion.h"
 
@@ -36,10 +37,12 @@ ServerState::ServerState(HostEnvironment& environment, SharedLog& log, Recovered
       clock_gaps_(GetClockGapList(recovered)),
       clock_gaps_timer_(environment.runtime.executor) {
   Random& random = environment.runtime.random;
+  absl::erase_if(addresses_, [](const auto& entry) { return entry.second.empty(); });
   if (recovered.identity) {
     identity_ = *std::move(recovered.identity);
     *identity_.add_earlier_boots() =
         MakeLogPosition(identity_.boot_id(), log_.file_log().GetSyncedOffset());
+    if (DetectRelocation()) ForgetAddresses();
   } else {
     identity_.set_format_version(kFormatVersion);
     identity_.set_is_master(environment.options.is_master);
@@ -48,9 +51,61 @@ ServerState::ServerState(HostEnvironment& environment, SharedLog& log, Recovered
     identity_.set_first_address(environment.options.advertised_address);
   }
   identity_.set_boot_id(random.GenerateId<BootId>().value());
+  identity_.set_address(environment.options.advertised_address);
+  identity_.mutable_master_addresses()->Assign(environment.options.master_addresses.begin(),
+                                               environment.options.master_addresses.end());
   synced_feature_level_ = GetFeatureLevel();
   addresses_[server_id()] = environment.options.advertised_address;
   environment.hybrid_clock.ObserveTimestamp(recovered.clock);
+  environment.hybrid_clock.ObserveTimestamp(master_epoch());
+}
+
+// Release 0.5.0 stored only the first address, and only those masters that were peers or witnesses.
+bool ServerState::DetectRelocation() const {
+  const HostOptions& options = environment_.options;
+  const std::string& address = identity_.address().empty() ? first_address() : identity_.address();
+  if (!cluster_id() || address.empty() || address == options.advertised_address) return false;
+  const auto is_known = [&](const std::string& master_address) {
+    return std::ranges::count(identity_.master_addresses(), master_address) != 0 ||
+           std::ranges::any_of(addresses_,
+                               [&](const auto& entry) { return entry.second == master_address; });
+  };
+  return !options.master_addresses.empty() &&
+         std::ranges::none_of(options.master_addresses, is_known);
+}
+
+void ServerState::ForgetAddresses() {
+  environment_.runtime.logger.LogWarning(
+      "This server's address and all of its --masters differ from those of its last start, so it "
+      "ignores the %d stored addresses of other servers",
+      addresses_.size());
+  for (const auto& [server_id, address] : std::exchange(addresses_, {})) {
+    forgotten_ids_.push_back(server_id);
+  }
+  identity_.set_is_relocated(is_master());
+}
+
+void ServerState::FinishRelocation() {
+  identity_.clear_is_relocated();
+  AppendFullRecord();
+}
+
+void ServerState::RaiseMasterEpoch(Timestamp epoch) {
+  if (epoch <= master_epoch()) return;
+  identity_.set_master_epoch(epoch);
+  environment_.hybrid_clock.ObserveTimestamp(epoch);  // So the next recovery has a higher one.
+  AppendFullRecord();
+  environment_.delegate->OnMasterEpochRaised();
+}
+
+absl::Status ServerState::AdmitMasterEpoch(std::optional<Timestamp> epoch) {
+  if (!epoch && GetFeatureLevel() < kRelease06FeatureLevel) return absl::OkStatus();
+  RaiseMasterEpoch(epoch.value_or(0));
+  if (epoch.value_or(0) == master_epoch()) return absl::OkStatus();
+  environment_.runtime.metrics.CountEvent("stale_master_commands_total");
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "the command has master epoch %d, but `nyala master recover` has started epoch %d",
+      epoch.value_or(0), master_epoch()));
 }
 
 void ServerState::SetClusterId(ClusterId cluster_id) {
@@ -108,6 +163,9 @@ void ServerState::AppendFullRecord() {
   *record.mutable_identity() = identity_;
   *record.mutable_witness_configuration() = witness_configuration_;
   record.set_clock_bound(appended_clock_bound_);
+  for (const ServerId server_id : std::exchange(forgotten_ids_, {})) {
+    record.add_addresses()->set_server_id(server_id.value());
+  }
   for (const auto& [server_id, address] : addresses_) {
     if (IsAddressDurable(server_id)) {
       *record.add_addresses() = MakeServerAddress(server_id, address);

@@ -3,8 +3,10 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
@@ -31,6 +33,14 @@ class ServerState {
   const std::string& first_address() const { return identity_.first_address(); }
 
   void SetClusterId(ClusterId cluster_id);
+
+  // See Host::GetMasterEpoch(). `epoch` is absent from the commands of release 0.5.0.
+  Timestamp master_epoch() const { return identity_.master_epoch(); }
+  void RaiseMasterEpoch(Timestamp epoch);
+  absl::Status AdmitMasterEpoch(std::optional<Timestamp> epoch);
+
+  // See Host::IsRelocated().
+  void FinishRelocation();
 
   FeatureLevel GetFeatureLevel() const;
   FeatureLevel synced_feature_level() const { return synced_feature_level_; }
@@ -91,6 +101,8 @@ class ServerState {
   proto::BootHistory GetBootHistory() const;
 
  private:
+  bool DetectRelocation() const;
+  void ForgetAddresses();
   bool IsAddressDurable(ServerId server_id) const;
   void AppendAddress(ServerId server_id);
 
@@ -104,6 +116,7 @@ class ServerState {
   Timestamp appended_clock_bound_;
   Timestamp synced_clock_bound_;
   absl::btree_map<ServerId, std::string> addresses_;
+  std::vector<ServerId> forgotten_ids_;  // The next full record cancels their stored addresses.
   VotingStateMap damaged_replicas_;
   ChildTombstones child_tombstones_;
   absl::btree_set<ServerId> peer_ids_;

@@ -178,8 +178,12 @@ void PeerConnection::AcceptConnection(std::unique_ptr<rpc::FrameConnection> conn
 void PeerConnection::OnHello(const SharedBuffer& body) {
   proto::PeerHello hello;
   if (!hello.ParseFromArray(body.data(), static_cast<int>(body.size()))) return Disconnect(true);
-  responder_id_ = ServerId(hello.sender().server_id());
-  if (responder_id_ != server_id_ ||
+  const ServerId sender_id(hello.sender().server_id());
+  // A server with another address was reached through an outdated answer of a name server.
+  const bool has_address =
+      hello.sender().address() == transport_.server_state_.GetAddress(server_id_);
+  responder_id_ = sender_id == server_id_ || has_address ? sender_id : ServerId();
+  if (sender_id != server_id_ ||
       !CheckHello(transport_.server_state_, transport_.callbacks_, hello, *connection_) ||
       session_ || !CheckLastFrame(hello)) {
     Disconnect(true);

@@ -362,13 +362,17 @@ bool PositionPublisher::IsSuccessor(ServerId responder_id, ServerId witness_id) 
 bool PositionPublisher::AcceptResponse(ServerId witness_id, Link& link,
                                        const proto::WitnessResponse& response, bool was_confirmed) {
   const ServerId responder_id(response.server_id());
+  // An outdated answer of a name server has led the call to a server with another address.
+  const bool is_misrouted =
+      !response.address().empty() && response.address() != server_state_.GetAddress(witness_id);
   // The successor of a witness confirms nothing, but has usually seen a later position too.
   link.has_diverged = responder_id != server_state_.server_id() &&
                       history_checker_.CheckBootHistory(responder_id, response.boot_history()) ==
                           proto::HISTORY_DIVERGED;
   link.is_replaced = !link.has_diverged && response.verdict() == proto::HISTORY_ACCEPTED &&
-                     IsSuccessor(responder_id, witness_id);
+                     !is_misrouted && IsSuccessor(responder_id, witness_id);
   if (link.has_diverged) return false;
+  server_state_.RaiseMasterEpoch(response.master_epoch());
   link.has_new_successor = link.is_replaced && response.is_at_first_address();
   link.is_leaving = responder_id == witness_id && response.is_leaving();
   for (const uint64_t lost_id : response.lost_server_ids()) {

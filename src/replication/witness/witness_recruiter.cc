@@ -147,8 +147,9 @@ void WitnessRecruiter::ProbeCandidates() {
             has_joining_candidate_ |=
                 absl::IsUnavailable(reply.status()) && !rpc::WasNeverSent(reply.status());
             if (reply.ok()) {
+              const std::string& own_address = reply->message.address();
               candidates_.push_back({.server_id = ServerId(reply->message.server_id()),
-                                     .address = address,
+                                     .address = own_address.empty() ? address : own_address,
                                      .location = reply->message.location(),
                                      .machine_id = reply->message.machine_id(),
                                      .is_master = reply->message.is_master(),

@@ -34,6 +34,8 @@ void WitnessService::HandleRequest(const proto::WitnessRequest& request, rpc::Se
   response.set_is_master(server_state_.is_master());
   response.set_location(environment_.options.location);
   response.set_machine_id(environment_.options.machine_id);
+  response.set_master_epoch(server_state_.master_epoch());
+  response.set_address(environment_.options.advertised_address);
   if (request.needs_wall_time()) {
     response.set_wall_time(environment_.runtime.clock.GetWallTimeNanos());
   }

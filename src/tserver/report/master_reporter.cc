@@ -18,6 +18,8 @@ constexpr Duration kHeartbeatTimeout = 5s;
 constexpr uint64_t kMinProcessMemoryBytes = 32 * kMiB;
 // Until the server is active, heartbeats are this many times more frequent.
 constexpr int kStartupSpeedup = 5;
+// Later, another cluster may have taken the former addresses of a cluster that is running.
+constexpr Duration kMasterCheckDuration = 1min;
 
 // If thousands of servers gave up on a busy master as quickly as a client does, their pings and
 // reconnections would keep it busy.
@@ -166,6 +168,8 @@ bool MasterReporter::IsAlias(const Link& link) const {
 void MasterReporter::SendHeartbeat(const LinkRef& link) {
   proto::HeartbeatRequest request;
   request.set_cluster_id(host_.GetClusterId().value());
+  request.set_is_choosing_cluster(!host_.GetClusterId());
+  request.set_master_epoch(host_.GetMasterEpoch());
   request.mutable_server()->set_server_id(host_.GetServerId().value());
   request.mutable_server()->set_address(options_.host.advertised_address);
   *request.mutable_boot_history() = host_.GetBootHistory();
@@ -200,9 +204,11 @@ void MasterReporter::SendHeartbeat(const LinkRef& link) {
   relaying_client_.Call<proto::HeartbeatResponse>(
       {.address = link->address, .cluster_id = host_.GetClusterId(), .timeout = kHeartbeatTimeout},
       proto::METHOD_HEARTBEAT, request,
-      [this, link, send_time = runtime_.clock.GetMonotonicTime()](
+      [this, link, is_choosing_cluster = request.is_choosing_cluster(),
+       send_time = runtime_.clock.GetMonotonicTime()](
           const absl::StatusOr<rpc::Reply<proto::HeartbeatResponse>>& reply) {
         link->is_in_flight = false;
+        if (reply.ok() && is_choosing_cluster) return RecordClusterVote(*link, reply->message);
         if (reply.ok() && reply->message.is_rolled_back() &&
             ClusterId(reply->message.cluster_id()) == host_.GetClusterId()) {
           host_.RejoinAsNewServer(absl::StrCat(
@@ -250,16 +256,34 @@ std::string MasterReporter::SelectRelay(uint32_t attempt_index) const {
   return addresses.empty() ? "" : addresses[runtime_.random.GenerateBelow(addresses.size())];
 }
 
+void MasterReporter::RecordClusterVote(Link& link, const proto::HeartbeatResponse& response) {
+  if (!host_.GetClusterId()) {
+    cluster_vote_.RecordMaster(link.address, ClusterId(response.cluster_id()),
+                               response.master_list());
+    const ClusterId cluster_id = cluster_vote_.FindMajority();
+    if (!cluster_id) {
+      if (std::exchange(link.state, Link::State::kFailed) == Link::State::kFailed) return;
+      runtime_.logger.LogWarning("Not joining the cluster of master %s yet: %s", link.address,
+                                 response.cluster_id() == 0
+                                     ? "it belongs to no cluster yet; see `nyala cluster init`"
+                                     : cluster_vote_.DescribeResults());
+      return;
+    }
+    runtime_.logger.LogInfo("Joining cluster %016x", cluster_id.value());
+    host_.JoinCluster(cluster_id);
+    for (const LinkRef& other : links_) other->is_heartbeat_due = true;
+  }
+  link.is_heartbeat_due = true;
+  SendHeartbeats();
+}
+
 void MasterReporter::OnResponse(Link& link, const proto::HeartbeatResponse& response) {
   const ClusterId cluster_id(response.cluster_id());
   if (!cluster_id) {
     return OnFailure(link, absl::FailedPreconditionError(
                                "it belongs to no cluster yet; see `nyala cluster init`"));
   }
-  if (!host_.GetClusterId()) {
-    runtime_.logger.LogInfo("Joining cluster %016x", cluster_id.value());
-    host_.JoinCluster(cluster_id);
-  } else if (cluster_id != host_.GetClusterId()) {
+  if (cluster_id != host_.GetClusterId()) {
     return OnFailure(link, absl::PermissionDeniedError(absl::StrCat(
                                "it belongs to cluster ", absl::Hex(cluster_id.value()))));
   }
@@ -275,6 +299,7 @@ void MasterReporter::OnResponse(Link& link, const proto::HeartbeatResponse& resp
   }
   ObserveMasterClock(response, runtime_.clock, host_.GetHybridClock());
   host_.RaiseFeatureLevel(response.feature_level());
+  host_.RaiseMasterEpoch(response.master_epoch());
   if (response.is_cluster_healthy()) quarantine_cleaner_.OnClusterHealthy(link.address);
   for (const uint64_t master_id : response.retired_master_ids()) {
     if (banned_master_ids_.insert(master_id).second) host_.BanServer(ServerId(master_id));
@@ -291,7 +316,8 @@ void MasterReporter::OnResponse(Link& link, const proto::HeartbeatResponse& resp
     host_.OnClusterHealthy();
   }
   link.state = Link::State::kConfirmed;
-  has_been_confirmed_ = true;
+  link.is_in_another_cluster = false;
+  link.has_been_confirmed = has_been_confirmed_ = true;
   link.reports.OnResponse(response);
   link.is_out_of_service = response.is_out_of_service();
   host_.SetOutOfService(std::ranges::any_of(links_, [](const LinkRef& other) {
@@ -311,6 +337,12 @@ void MasterReporter::OnResponse(Link& link, const proto::HeartbeatResponse& resp
       host_.SetServerAddress(ServerId(master.server_id()), master.address());
     }
   }
+  if (!link.listed_addresses.empty() &&
+      response.master_configuration_index() >= master_list_.configuration_index()) {
+    master_list_.set_configuration_index(response.master_configuration_index());
+    master_list_.mutable_member_addresses()->Assign(link.listed_addresses.begin(),
+                                                    link.listed_addresses.end());
+  }
   for (const uint64_t server_id : response.lost_server_ids()) {
     host_.DeclareServerLost(ServerId(server_id));
   }
@@ -328,10 +360,25 @@ void MasterReporter::OnFailure(Link& link, const absl::Status& status) {
   link.state = Link::State::kFailed;
   link.reports.OnFailure();
   link.is_in_another_cluster = absl::IsPermissionDenied(status);
+  cluster_vote_.RecordFailure(link.address);
+  if (link.is_in_another_cluster) CheckConfiguredMasters();
+}
 
-  // One address may have passed to another cluster. A majority, at the start, is a wrong --masters.
-  const size_t foreign_count = std::ranges::count_if(links_, &Link::is_in_another_cluster);
-  if (!has_been_confirmed_ && foreign_count > links_.size() / 2) {
+// One address may have passed to another cluster. A majority, at the start, is a wrong --masters,
+// even if the remaining address has confirmed this server.
+void MasterReporter::CheckConfiguredMasters() {
+  if (has_been_confirmed_ &&
+      runtime_.clock.GetMonotonicTime() >= start_time_ + kMasterCheckDuration) {
+    return;
+  }
+  size_t configured_count = 0;
+  size_t foreign_count = 0;
+  for (const LinkRef& link : links_) {
+    if (std::ranges::count(options_.master_addresses, link->address) == 0) continue;
+    ++configured_count;
+    if (link->is_in_another_cluster && !link->has_been_confirmed) ++foreign_count;
+  }
+  if (foreign_count > configured_count / 2) {
     runtime_.process.Terminate(absl::FailedPreconditionError(absl::StrFormat(
         "the data directory %s belongs to cluster %016x, and the masters belong to another "
         "cluster; correct --masters, or pass an empty --data-dir",

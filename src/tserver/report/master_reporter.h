@@ -10,6 +10,7 @@
 #include "absl/status/statusor.h"
 #include "proto/master.pb.h"
 #include "replication/host.h"
+#include "rpc/cluster_vote.h"
 #include "rpc/relay.h"
 #include "rpc/rpc_client.h"
 #include "runtime/runtime.h"
@@ -45,6 +46,7 @@ class MasterReporter {
 
   std::string FindReachableMaster() const;  // Empty if there is none.
   std::vector<std::string> ListReachableMasters() const;
+  const proto::MasterList& master_list() const { return master_list_; }  // The latest one.
 
  private:
   // The connection to one master address.
@@ -54,6 +56,7 @@ class MasterReporter {
     std::string address;
     State state = State::kUntried;
     bool is_in_another_cluster = false;
+    bool has_been_confirmed = false;
     bool is_in_flight = false;
     bool is_heartbeat_due = true;
     bool has_reported_active = false;
@@ -76,8 +79,10 @@ class MasterReporter {
   bool IsAlias(const Link& link) const;
   void SendHeartbeat(const LinkRef& link);
   std::string SelectRelay(uint32_t attempt_index) const;
+  void RecordClusterVote(Link& link, const proto::HeartbeatResponse& response);
   void OnResponse(Link& link, const proto::HeartbeatResponse& response);
   void OnFailure(Link& link, const absl::Status& status);
+  void CheckConfiguredMasters();
   void UpdateLinks();
   void UpdateSuspects();
   void UpdateActivation();
@@ -95,6 +100,9 @@ class MasterReporter {
   std::vector<LinkRef> links_;  // The configured addresses come first.
   QuarantineCleaner quarantine_cleaner_{runtime_, host_, *rpc_client_};
   absl::btree_set<uint64_t> banned_master_ids_;
+  rpc::ClusterVote cluster_vote_{options_.master_addresses};  // Until the server has a cluster.
+  proto::MasterList master_list_;
+  const MonotonicTime start_time_ = runtime_.clock.GetMonotonicTime();
   Timer heartbeat_timer_;
   Timer report_timer_;
   Timer credit_timer_{runtime_.executor};

@@ -150,7 +150,7 @@ void SimulatedClusterFixture::SetUp() {
 }
 
 TestClient& SimulatedClusterFixture::AddClient(CoreOptions options) {
-  options.master_addresses = master_addresses_;
+  if (options.master_addresses.empty()) options.master_addresses = master_addresses_;
   SimulatedNode& node = world_.AddNode(absl::StrCat("client", clients_.size()));
   return *clients_.emplace_back(std::make_unique<TestClient>(world_, node, std::move(options)));
 }
