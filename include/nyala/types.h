@@ -110,6 +110,17 @@ struct TableDescription {
     bool is_provisional = false;  // `timestamp` rises once the masters reach all tablets again.
     bool is_merged = false;       // It covers several expired drops, and the ranges between them.
     Timestamp provisional_timestamp = 0;  // The value from which `timestamp` rose, or 0.
+    bool is_presumed = false;  // A recovery of the masters found a gap, and no record of a drop.
+  };
+
+  struct Standby {
+    // It only moves forward, and does so without a new `version`. Reads need kFollowing.
+    enum class State { kCopying, kFollowing, kDamaged };
+
+    State state = State::kCopying;
+    // Those of the source, which take effect at the promotion.
+    Duration history_retention{};
+    std::optional<RollingRanges> rolling_ranges;
   };
 
   struct FormerColumnName {
@@ -135,6 +146,7 @@ struct TableDescription {
   schema::BucketLayout bucket_layout;
   std::optional<RollingRanges> rolling_ranges;
   bool auto_split = false;
+  std::optional<Standby> standby;
   // The columns from this ID on were added after the client had opened the table. 0 if unknown.
   schema::ColumnId first_added_column_id = 0;
 };

@@ -198,10 +198,17 @@ nb::dict ExportDescription(const TableDescription& description) {
   result["auto_split"] = description.auto_split;
   result["range_hash_buckets"] = range_hash_buckets;
   result["reassigned_names"] = description.reassigned_names;
-  result["rolling_ranges"] = nb::none();
-  if (const std::optional<RollingRanges>& policy = description.rolling_ranges) {
-    result["rolling_ranges"] = nb::make_tuple(
-        ExportDuration(policy->interval), ExportDuration(policy->retention), policy->ahead_count);
+  const auto export_policy = [](const std::optional<RollingRanges>& policy) -> nb::object {
+    if (!policy) return nb::none();
+    return nb::make_tuple(ExportDuration(policy->interval), ExportDuration(policy->retention),
+                          policy->ahead_count);
+  };
+  result["rolling_ranges"] = export_policy(description.rolling_ranges);
+  result["standby"] = nb::none();
+  if (const std::optional<TableDescription::Standby>& standby = description.standby) {
+    result["standby"] = nb::make_tuple(
+        standby->state == TableDescription::Standby::State::kFollowing,
+        ExportDuration(standby->history_retention), export_policy(standby->rolling_ranges));
   }
   return result;
 }

@@ -32,6 +32,20 @@ class RollingRanges:
 
 
 @dataclasses.dataclass(frozen=True)
+class StandbyDescription:
+    """The settings are those of the source, and take effect at the promotion."""
+
+    is_readable: bool  # False before the first checkpoint, and for a damaged standby.
+    history_retention: timedelta
+    rolling_ranges: RollingRanges | None
+
+    @classmethod
+    def from_native(cls, fields: tuple[bool, timedelta, Any]) -> Self:
+        is_readable, history_retention, policy = fields
+        return cls(is_readable, history_retention, policy and RollingRanges(*policy))
+
+
+@dataclasses.dataclass(frozen=True)
 class TableDescription:
     """One version of a table's definition."""
 
@@ -55,6 +69,7 @@ class TableDescription:
     auto_split: bool = False
     # Former names whose handles can no longer write.
     reassigned_names: list[str] = dataclasses.field(default_factory=list, compare=False, repr=False)
+    standby: StandbyDescription | None = None
 
     @classmethod
     def from_native(cls, fields: dict[str, Any]) -> Self:
@@ -73,6 +88,7 @@ class TableDescription:
                 for bounds in fields["ranges"]
             ],
             "rolling_ranges": fields["rolling_ranges"] and RollingRanges(*fields["rolling_ranges"]),
+            "standby": fields["standby"] and StandbyDescription.from_native(fields["standby"]),
         }
         return cls(**fields | decoded_fields)
 

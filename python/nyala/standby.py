@@ -58,7 +58,10 @@ class StandbyAdmin:
         table: str | None = None,
         replication_factor: int | None = None,
     ) -> None:
-        """Creates an empty standby table, which a replicator fills."""
+        """Creates an empty standby table, which a replicator fills.
+
+        If it exists with other `source_masters` of the same source, replaces those.
+        """
         self._run_action(
             "create",
             {

@@ -91,6 +91,19 @@ RollingRanges DecodeRollingRanges(const proto::RollingRanges& policy) {
   return result;
 }
 
+TableDescription::Standby DecodeStandby(const proto::StandbyState& state) {
+  using State = TableDescription::Standby::State;
+  TableDescription::Standby standby{.history_retention =
+                                        milliseconds(state.history_retention_ms())};
+  if (state.progress().standby_timestamp() != 0) standby.state = State::kFollowing;
+  if (state.is_damaged()) standby.state = State::kDamaged;
+  if (proto::RollingRanges policy;
+      !state.rolling_ranges().empty() && policy.ParseFromString(state.rolling_ranges())) {
+    standby.rolling_ranges = DecodeRollingRanges(policy);
+  }
+  return standby;
+}
+
 }  // namespace
 
 absl::StatusOr<TableDescriptionRef> DecodeTableInfo(const proto::TableInfo& info) {
@@ -110,7 +123,8 @@ absl::StatusOr<TableDescriptionRef> DecodeTableInfo(const proto::TableInfo& info
                                      dropped.timestamp(),
                                      dropped.is_provisional(),
                                      dropped.is_merged(),
-                                     dropped.provisional_timestamp()});
+                                     dropped.provisional_timestamp(),
+                                     dropped.is_presumed()});
   }
   table->replication_factor = info.replication_factor();
   table->history_retention = milliseconds(info.history_retention_ms());
@@ -118,6 +132,7 @@ absl::StatusOr<TableDescriptionRef> DecodeTableInfo(const proto::TableInfo& info
   table->min_scan_timestamp =
       info.min_scan_timestamp() != 0 ? info.min_scan_timestamp() : info.timestamp();
   table->auto_split = info.auto_split();
+  if (info.has_standby()) table->standby = DecodeStandby(info.standby());
   table->name_timestamp = info.name_timestamp();
   for (const proto::TableInfo::FormerColumnName& former : info.former_column_names()) {
     table->former_column_names.push_back(
@@ -125,6 +140,17 @@ absl::StatusOr<TableDescriptionRef> DecodeTableInfo(const proto::TableInfo& info
   }
   table->reassigned_names.assign(info.reassigned_names().begin(), info.reassigned_names().end());
   return table;
+}
+
+absl::Status CheckReadable(const TableDescription& table) {
+  using State = TableDescription::Standby::State;
+  if (!table.standby || table.standby->state == State::kFollowing) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrCat(
+      "standby table '", table.name, "' ",
+      table.standby->state == State::kCopying ? "has no complete copy of its source yet"
+                                              : "is damaged, and may lack rows",
+      "; see `nyala replication status`. After `nyala replication drop`, the rows that it has can "
+      "be read"));
 }
 
 bool HasPendingTimestamp(const TableDescription& table) {

@@ -9,6 +9,9 @@ namespace nyala::client {
 
 absl::StatusOr<TableDescriptionRef> DecodeTableInfo(const proto::TableInfo& info);
 
+// Fails for a standby table that may lack rows.
+absl::Status CheckReadable(const TableDescription& table);
+
 // Whether the master will describe this version again, once its alteration has finished.
 bool HasPendingTimestamp(const TableDescription& table);
 

@@ -41,7 +41,7 @@ Json DescribeStandbyTable(const proto::StandbyStatus& table) {
           ? "another table has the source's new name; drop or rename that table"
           : progress.error();
   return {{"table", table.table_name()},
-          {"source_masters", absl::StrJoin(state.source_masters(), ",")},
+          {"source_masters", absl::StrJoin(standby::ListSourceMasters(state), ",")},
           {"source_cluster_id", absl::StrFormat("%016x", state.source_cluster_id())},
           {"source_table_id", state.source_table_id()},
           {"source_table", state.source_table_name()},

@@ -146,6 +146,11 @@ class MasterServer final : public Master, public replication::HostDelegate {
         [this](Leader&, auto request, rpc::ServerCallPtr call) {
           HandleReportStandbyProgress(context_, std::move(request), *call);
         });
+    RegisterLeaderMethod<proto::AdvanceStandbyCounterRequest, proto::AdvanceStandbyCounterResponse>(
+        proto::METHOD_ADVANCE_STANDBY_COUNTER,
+        [this](Leader&, const auto& request, rpc::ServerCallPtr call) {
+          HandleAdvanceStandbyCounter(context_, request, std::move(call));
+        });
     RegisterLeaderMethod<proto::GetClusterStatusRequest, proto::GetClusterStatusResponse>(
         proto::METHOD_GET_CLUSTER_STATUS, [](Leader& leader, const auto&, rpc::ServerCallPtr call) {
           leader.admin_service.HandleGetClusterStatus(std::move(call));

@@ -28,6 +28,7 @@ PeerRole GetRequiredRole(proto::Method method) {
     case proto::METHOD_SPLIT_TABLE:
     case proto::METHOD_WRITE_REPLICATED:
     case proto::METHOD_REPORT_STANDBY_PROGRESS:
+    case proto::METHOD_ADVANCE_STANDBY_COUNTER:
     case proto::METHOD_PURGE_TABLE:
     case proto::METHOD_CHECKSUM_REPLICAS:
     case proto::METHOD_SET_SERVER_MODE:

@@ -77,10 +77,23 @@ void ChangeApplier::OpenStream() {
       }));
 }
 
+// The first round depends on the timestamps of all drops, and the stream withholds provisional
+// ones.
+void ChangeApplier::ReopenStreamLater() {
+  progress_.set_error("a dropped range of the source awaits its timestamp");
+  stream_.reset();
+  reopen_timer_.Start(source_.runtime.clock.GetMonotonicTime() + options_.error_retry_delay,
+                      [this] { OpenStream(); });
+}
+
 void ChangeApplier::ReadBatch() {
   is_reading_ = true;
   stream_->ReadBatch(options_.call_timeout, [this](absl::StatusOr<ChangeBatch> batch) {
     is_reading_ = false;
+    if (batch.ok() && !description_ &&
+        std::ranges::any_of(batch->table->dropped_ranges, &DroppedRange::is_provisional)) {
+      return ReopenStreamLater();
+    }
     if (batch.ok()) {
       next_batch_ = *std::move(batch);
     } else if (absl::IsUnavailable(batch.status())) {
@@ -117,11 +130,7 @@ void ChangeApplier::Advance() {
                                                                  : std::nullopt);
   if (!is_busy_) WriteReadyRows();
   UpdateResumeTimestamp();
-  if (!is_busy_ && is_round_ending && !session_.HasWrites()) {
-    is_busy_ = true;
-    FetchSnapshotTimestamp(session_.client(), options_.work_timeout,
-                           failures_.Then([this](Timestamp now) { CommitCheckpoint(now); }));
-  }
+  if (!is_busy_ && is_round_ending && !session_.HasWrites()) EndRound();
   if (!is_reading_ && !next_batch_ && ready_slices_.empty() && !session_.IsWriteWindowFull() &&
       held_bytes_ < options_.max_held_bytes) {
     ReadBatch();
@@ -163,6 +172,12 @@ bool ChangeApplier::AdoptDescription() {
     target = std::max(target, drop.timestamp);
     pending_drops_.push_back(std::move(drop));
   }
+  if (HasLostRange()) {
+    failures_.Fail(absl::FailedPreconditionError(
+        "the source lacks a range of the standby, and has no record of its drop. The standby keeps "
+        "its last checkpoint; promote it with --source-lost, or create a new one"));
+    return false;
+  }
   // The rows of a range that replaces a pending one cannot wait if they precede the target.
   std::vector<schema::KeyRange> replaced_ranges;
   std::erase_if(pending_drops_, [&](const DroppedRange& drop) {
@@ -187,6 +202,14 @@ bool ChangeApplier::AdoptDescription() {
   AlterStandby(std::move(replaced_ranges), std::move(progress));
   RaiseTarget(target);
   return true;
+}
+
+bool ChangeApplier::HasLostRange() const {
+  if (progress_.standby_timestamp() == 0) return false;
+  const std::vector<schema::KeyRange> dropped_ranges = ListRanges(pending_drops_);
+  return std::ranges::any_of(session_.description().ranges, [&](const schema::KeyRange& range) {
+    return !HasRange(description_->ranges, range) && !OverlapsAnyRange(range, dropped_ranges);
+  });
 }
 
 std::vector<schema::KeyRange> ChangeApplier::ListReplacedRanges() const {
@@ -288,12 +311,24 @@ void ChangeApplier::UpdateResumeTimestamp() {
   if (timestamp > progress_.source_timestamp()) progress_.set_resume_timestamp(timestamp);
 }
 
+// The counter shows that the round's changes continue those of the last checkpoint.
+void ChangeApplier::EndRound() {
+  is_busy_ = true;
+  AdvanceSourceCounter(
+      source_, session_.state(), progress_, options_.call_timeout, failures_.Then([this] {
+        FetchSnapshotTimestamp(session_.client(), options_.work_timeout,
+                               failures_.Then([this](Timestamp now) { CommitCheckpoint(now); }));
+      }));
+}
+
 void ChangeApplier::CommitCheckpoint(Timestamp standby_timestamp) {
   is_busy_ = false;
   has_checkpoint_at_target_ = true;
   proto::StandbyProgress progress;
   progress.set_source_timestamp(target_);
   progress.set_standby_timestamp(standby_timestamp);
+  progress.set_source_counter(progress_.source_counter());
+  *progress.mutable_source_masters() = progress_.source_masters();
   if (!std::exchange(has_free_name_, false) && pending_drops_.empty()) {
     progress_ = std::move(progress);
     session_.ReportProgress(progress_);
@@ -328,20 +363,32 @@ void ChangeApplier::AlterStandby(std::vector<schema::KeyRange> dropped_ranges,
     if (progress) progress_ = *std::move(progress);
     return;
   }
-  if (progress) *request->mutable_standby_change()->mutable_state()->mutable_progress() = *progress;
   is_busy_ = true;
-  session_.Alter(*std::move(request), [this, dropped_ranges = std::move(dropped_ranges), progress,
-                                       is_name_free](const absl::Status& status) mutable {
+  auto on_altered = [this, dropped_ranges = std::move(dropped_ranges), progress,
+                     is_name_free](const absl::Status& status) mutable {
     is_busy_ = false;
     if (absl::IsAlreadyExists(status) && is_name_free) {
       AlterStandby(std::move(dropped_ranges), std::move(progress), /*is_name_free=*/false);
     } else if (!status.ok()) {
       failures_.Fail(status);
     } else if (progress) {
+      progress->set_source_counter(progress_.source_counter());
       progress_ = *std::move(progress);
     }
     Advance();
-  });
+  };
+  // No promotion undoes an alteration, so `description_` must not be from another history. The
+  // counter that follows it is stored with it.
+  AdvanceSourceCounter(
+      source_, session_.state(), progress_, options_.call_timeout,
+      failures_.Then([this, request = *std::move(request), progress = std::move(progress),
+                      on_altered = std::move(on_altered)]() mutable {
+        proto::StandbyProgress& stored =
+            *request.mutable_standby_change()->mutable_state()->mutable_progress();
+        stored = progress.value_or(progress_);
+        stored.set_source_counter(progress_.source_counter());
+        session_.Alter(std::move(request), std::move(on_altered));
+      }));
 }
 
 }  // namespace nyala::standby

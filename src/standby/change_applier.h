@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "runtime/executor.h"
 #include "standby/rollback.h"
 #include "standby/table_definition.h"
 #include "standby/table_session.h"
@@ -35,12 +36,15 @@ class ChangeApplier {
 
  private:
   void OpenStream();
+  void ReopenStreamLater();
   void ReadBatch();
   void Advance();
   // For the first batch: whether the source has replaced ranges only with its last drop.
   bool CanEndRoundAtLastDrop() const;
   // Returns whether the rows of `next_batch_` may follow.
   bool AdoptDescription();
+  // Whether the source lacks a range of the last checkpoint, and has no record of its drop.
+  bool HasLostRange() const;
   // Of the pending drops that a range of the source overlaps.
   std::vector<schema::KeyRange> ListReplacedRanges() const;
   bool HasEarlyRowOfNewRange(const RowSlice& slice) const;
@@ -51,6 +55,7 @@ class ChangeApplier {
   void ReleaseRows(RowSlice& slice);
   void WriteReadyRows();
   void UpdateResumeTimestamp();
+  void EndRound();
   void CommitCheckpoint(Timestamp standby_timestamp);
   // Sets `has_free_name_` if the standby has its interim name, and no table has the source's.
   void CheckSourceName();
@@ -66,6 +71,7 @@ class ChangeApplier {
   proto::StandbyProgress& progress_;
 
   std::shared_ptr<client::ChangeSource> stream_;
+  Timer reopen_timer_{source_.runtime.executor};
   bool is_resumed_ = false;  // The stream starts after the checkpoint.
   bool is_reading_ = false;
   std::optional<ChangeBatch> next_batch_;

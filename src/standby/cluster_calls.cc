@@ -1,5 +1,6 @@
 #include "standby/cluster_calls.h"
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -8,12 +9,47 @@
 #include "client/routing/master_client.h"
 
 namespace nyala::standby {
+namespace {
+
+absl::Status MakeDroppedSourceError() {
+  return absl::NotFoundError("the source table was dropped");
+}
+
+}  // namespace
 
 void FetchClusterStatus(TableClient& client, Duration timeout,
                         ResultCallback<proto::GetClusterStatusResponse> on_done) {
   client.core.GetMasterClient().Call<proto::GetClusterStatusResponse>(
       proto::METHOD_GET_CLUSTER_STATUS, proto::GetClusterStatusRequest(),
       client.runtime.clock.GetMonotonicTime() + timeout, std::move(on_done));
+}
+
+std::vector<std::string> ListSourceMasters(const proto::StandbyState& state) {
+  const auto& reported = state.progress().source_masters();
+  std::vector<std::string> addresses(reported.begin(), reported.end());
+  for (const std::string& address : state.source_masters()) {
+    if (std::ranges::find(addresses, address) == addresses.end()) addresses.push_back(address);
+  }
+  return addresses;
+}
+
+void AdvanceSourceCounter(TableClient& source, const proto::StandbyState& state,
+                          proto::StandbyProgress& progress, Duration timeout,
+                          StatusCallback on_done) {
+  proto::AdvanceStandbyCounterRequest request;
+  request.set_table_id(state.source_table_id());
+  request.set_standby_id(state.start_timestamp());
+  request.set_min_value(progress.source_counter());
+  source.core.GetMasterClient().Call<proto::AdvanceStandbyCounterResponse>(
+      proto::METHOD_ADVANCE_STANDBY_COUNTER, std::move(request),
+      source.runtime.clock.GetMonotonicTime() + timeout,
+      [&progress, on_done = std::move(on_done)](const auto& response) mutable {
+        if (response.ok() && response->value() > progress.source_counter()) {
+          progress.set_source_counter(response->value());
+          *progress.mutable_source_masters() = response->master_addresses();
+        }
+        on_done(absl::IsNotFound(response.status()) ? MakeDroppedSourceError() : response.status());
+      });
 }
 
 void OpenSourceTable(TableClient& source, const proto::StandbyState& state, Duration timeout,
@@ -27,16 +63,15 @@ void OpenSourceTable(TableClient& source, const proto::StandbyState& state, Dura
         }
         if (cluster->cluster_id() != state.source_cluster_id()) {
           return on_done(absl::FailedPreconditionError(
-              absl::StrCat("the masters at ", absl::StrJoin(state.source_masters(), ","),
+              absl::StrCat("the masters at ", absl::StrJoin(ListSourceMasters(state), ","),
                            " no longer belong to the source cluster")));
         }
-        source.core.OpenTable(TableId(state.source_table_id()), timeout,
-                              [&source, on_done = std::move(on_done)](const auto& table) mutable {
-                                if (table.ok()) source.table = *table;
-                                on_done(absl::IsNotFound(table.status())
-                                            ? absl::NotFoundError("the source table was dropped")
-                                            : table.status());
-                              });
+        source.core.OpenTable(
+            TableId(state.source_table_id()), timeout,
+            [&source, on_done = std::move(on_done)](const auto& table) mutable {
+              if (table.ok()) source.table = *table;
+              on_done(absl::IsNotFound(table.status()) ? MakeDroppedSourceError() : table.status());
+            });
       });
 }
 

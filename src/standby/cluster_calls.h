@@ -3,8 +3,10 @@
 #pragma once
 
 #include <memory>
+#include <string>
 #include <type_traits>
 #include <utility>
+#include <vector>
 
 #include "absl/functional/any_invocable.h"
 #include "client/client_core.h"
@@ -30,6 +32,15 @@ struct TableClient {
 
 void FetchClusterStatus(TableClient& client, Duration timeout,
                         ResultCallback<proto::GetClusterStatusResponse> on_done);
+
+// The addresses that the source has reported last, and those that the operator has given.
+std::vector<std::string> ListSourceMasters(const proto::StandbyState& state);
+
+// Fails if the source has lost history since the last call with `progress`, which gets the
+// response. Otherwise a later call fails if the source loses what it has answered so far.
+void AdvanceSourceCounter(TableClient& source, const proto::StandbyState& state,
+                          proto::StandbyProgress& progress, Duration timeout,
+                          StatusCallback on_done);
 
 // Fails unless the masters are those of the cluster in `state`.
 void OpenSourceTable(TableClient& source, const proto::StandbyState& state, Duration timeout,

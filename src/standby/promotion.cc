@@ -104,11 +104,15 @@ void Promotion::HandleStatus(const proto::StandbyStatus& table) {
   }
   if (options_.is_source_lost || (final_timestamp_ && checkpoint >= *final_timestamp_)) {
     attempt_ = std::make_unique<Attempt>(*this);
-    return attempt_->session.Begin(table, {}, /*is_promoting=*/true, [this] { RollBack(); });
+    proto::StandbySession session;
+    session.set_is_planned_promotion(!options_.is_source_lost);
+    return attempt_->session.Begin(table, std::move(session), /*is_promoting=*/true, [this] {
+      if (!options_.is_source_lost) ScheduleLeaseRenewal();
+      RollBack();
+    });
   }
   if (!source_) {
-    source_.emplace(runtime_, standby_options_.MakeSourceOptions(
-                                  {state.source_masters().begin(), state.source_masters().end()}));
+    source_.emplace(runtime_, standby_options_.MakeSourceOptions(ListSourceMasters(state)));
     return OpenSourceTable(*source_, state, standby_options_.call_timeout,
                            failures_.Then([this] { PollTable(); }));
   }
@@ -165,6 +169,14 @@ void Promotion::WaitForReplicator(const proto::StandbyStatus& table) {
   failures_.Fail(absl::UnavailableError(absl::StrCat(
       "standby table '", table.table_name(), "' has not caught up within the timeout: ",
       error.empty() ? "check that `nyalad replicator` runs" : error)));
+}
+
+void Promotion::ScheduleLeaseRenewal() {
+  timer_.Start(runtime_.clock.GetMonotonicTime() + standby_options_.report_interval, [this] {
+    if (failures_.has_failed()) return;
+    attempt_->session.RenewLease();
+    ScheduleLeaseRenewal();
+  });
 }
 
 void Promotion::RollBack() {
@@ -226,7 +238,9 @@ void Promotion::Fail(const absl::Status& status) {
         "; the source table may be read-only now. Repeat the promotion, or run `nyala replication "
         "unfreeze` on the source cluster if `nyala replication status` still lists the standby";
   } else if (source_ && client::IsTransient(status) && !source_->table) {
-    advice = "; if the source is lost, pass --source-lost";
+    advice =
+        "; if the source is lost, pass --source-lost. If its masters have new addresses, repeat "
+        "`nyala replication create` with those";
   }
   on_done_(absl::Status(status.code(), absl::StrCat(status.message(), advice)));
 }

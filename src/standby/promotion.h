@@ -53,6 +53,7 @@ class Promotion {
   void FreezeSource();
   void WaitForName(const proto::StandbyStatus& table);
   void WaitForReplicator(const proto::StandbyStatus& table);
+  void ScheduleLeaseRenewal();
   void RollBack();
   void CheckSourceIsFrozen();
   void ReturnTable(absl::Status refusal);  // To the replicators, and then fails.

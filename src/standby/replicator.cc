@@ -45,7 +45,9 @@ void Replicator::AcquireTables(const proto::GetClusterStatusResponse& cluster) {
     leases_.insert(previous_leases.extract(table.table_id()));
     const Lease& lease = UpdateLease(table);
     const uint64_t replicator_id = lease.replicator_id;
-    if (table.state().is_promoting() || table.state().is_damaged() ||
+    const bool is_abandoned = table.state().session().is_planned_promotion() &&
+                              now >= lease.renewal_time + options_.promotion_lease_timeout;
+    if ((table.state().is_promoting() && !is_abandoned) || table.state().is_damaged() ||
         replications_.contains(table.table_id())) {
       continue;
     }

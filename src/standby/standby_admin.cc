@@ -5,6 +5,7 @@
 #include "absl/strings/str_cat.h"
 #include "base/release.h"
 #include "client/routing/master_client.h"
+#include "client/table_description.h"
 #include "schema/change_columns.h"
 #include "standby/table_definition.h"
 
@@ -19,7 +20,7 @@ absl::Status CheckStreamable(const TableDescription& table) {
     return absl::InvalidArgumentError(absl::StrCat("table '", table.name, "' has a column '", name,
                                                    "', which a change stream adds; rename it"));
   }
-  return absl::OkStatus();
+  return client::CheckReadable(table);
 }
 
 // A master of an earlier release would ignore the fields of the request.
@@ -66,7 +67,7 @@ void StandbyAdmin::CreateReplication(CreationOptions options, StatusCallback on_
     source_->core.OpenTable(options.source_table_name, options_.call_timeout,
                             failures_.Then([this, options, cluster](TableHandleRef table) {
                               source_->table = std::move(table);
-                              CreateStandbyTable(options, cluster.cluster_id());
+                              CreateOrUpdateStandbyTable(options, cluster.cluster_id());
                             }));
   };
   FetchInitializedStatus(client_, failures_.Then([this, open_source](const auto& cluster) {
@@ -74,6 +75,39 @@ void StandbyAdmin::CreateReplication(CreationOptions options, StatusCallback on_
     if (!status.ok()) return failures_.Fail(status);
     FetchInitializedStatus(*source_, failures_.Then(open_source));
   }));
+}
+
+void StandbyAdmin::CreateOrUpdateStandbyTable(const CreationOptions& options,
+                                              uint64_t source_cluster_id) {
+  FetchClusterStatus(
+      client_, options_.call_timeout,
+      failures_.Then([this, options, source_cluster_id](const auto& cluster) {
+        const absl::StatusOr<proto::StandbyStatus> table = FindStandbyTable(
+            cluster, options.table_name.empty() ? source_->table->GetDescription()->name
+                                                : options.table_name);
+        if (!table.ok() || table->state().source_cluster_id() != source_cluster_id ||
+            table->state().source_table_id() != source_->table->id().value() ||
+            std::ranges::equal(table->state().source_masters(), options.source_masters)) {
+          return CreateStandbyTable(options, source_cluster_id);
+        }
+        // The new session ends the replicator's, whose client has the former addresses.
+        proto::AlterTableRequest request;
+        proto::StandbyChange& change = *request.mutable_standby_change();
+        change.set_expected_session_id(table->state().session().session_id());
+        proto::StandbyState& state = *change.mutable_state();
+        state.mutable_session()->set_session_id(client_.runtime.random.GenerateUint64() | 1);
+        state.mutable_session()->set_is_planned_promotion(
+            table->state().session().is_planned_promotion());
+        state.set_is_promoting(table->state().is_promoting());
+        state.mutable_source_masters()->Assign(options.source_masters.begin(),
+                                               options.source_masters.end());
+        SendAlteration(client_, TableId(table->table_id()), std::move(request),
+                       options_.work_timeout, [this, options, source_cluster_id](const auto& info) {
+                         absl::IsAborted(info.status())
+                             ? CreateOrUpdateStandbyTable(options, source_cluster_id)
+                             : on_done_(info.status());
+                       });
+      }));
 }
 
 // The description follows the snapshot, so it has every range whose rows the first copy can read.
@@ -104,10 +138,10 @@ void StandbyAdmin::CreateStandbyTable(const CreationOptions& options, uint64_t s
     state.set_start_timestamp(timestamp);
     state.mutable_progress()->set_source_timestamp(timestamp);
     state.mutable_progress()->mutable_copy();
-    client_.core.GetMasterClient().Call<proto::CreateTableResponse>(
-        proto::METHOD_CREATE_TABLE, std::move(request),
-        client_.runtime.clock.GetMonotonicTime() + options_.work_timeout,
-        failures_.Then([this](const auto& /*response*/) { Finish(); }));
+    creation_ = std::move(request);
+    AdvanceSourceCounter(*source_, creation_.standby(),
+                         *creation_.mutable_standby()->mutable_progress(), options_.call_timeout,
+                         failures_.Then([this] { SendCreation(); }));
   };
   FetchSnapshotTimestamp(
       *source_, options_.call_timeout, failures_.Then([this, create_table](Timestamp timestamp) {
@@ -116,6 +150,13 @@ void StandbyAdmin::CreateStandbyTable(const CreationOptions& options, uint64_t s
                                      create_table(timestamp, *source);
                                    }));
       }));
+}
+
+void StandbyAdmin::SendCreation() {
+  client_.core.GetMasterClient().Call<proto::CreateTableResponse>(
+      proto::METHOD_CREATE_TABLE, creation_,
+      client_.runtime.clock.GetMonotonicTime() + options_.work_timeout,
+      failures_.Then([this](const auto& /*response*/) { Finish(); }));
 }
 
 void StandbyAdmin::DropReplication(const std::string& table_name, StatusCallback on_done) {

@@ -28,7 +28,8 @@ class StandbyAdmin {
   StandbyAdmin(const Runtime& runtime, StandbyOptions options)
       : options_(std::move(options)), client_(runtime, options_.client) {}
 
-  // Creates an empty standby table, which a replicator then fills.
+  // Creates an empty standby table, which a replicator then fills. If the source has that standby
+  // already, with other addresses of its masters, replaces those.
   void CreateReplication(CreationOptions options, StatusCallback on_done);
 
   // The table stays read-only, with the rows that it has.
@@ -43,6 +44,8 @@ class StandbyAdmin {
   void FetchInitializedStatus(TableClient& client,
                               ResultCallback<proto::GetClusterStatusResponse> on_done,
                               int attempt_count = 0);
+  void CreateOrUpdateStandbyTable(const CreationOptions& options, uint64_t source_cluster_id);
+  void SendCreation();
   void CreateStandbyTable(const CreationOptions& options, uint64_t source_cluster_id);
   void EndReplication(const std::string& table_name);
   void Finish() { on_done_(absl::OkStatus()); }
@@ -50,6 +53,7 @@ class StandbyAdmin {
   const StandbyOptions options_;
   TableClient client_;
   std::optional<TableClient> source_;
+  proto::CreateTableRequest creation_;
   Timer timer_{client_.runtime.executor};
   StatusCallback on_done_;
   FailureHandler failures_{[this](const absl::Status& status) { on_done_(status); }};

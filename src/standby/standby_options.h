@@ -26,6 +26,8 @@ struct StandbyOptions {
   Duration report_interval = 500ms;
   Duration lease_timeout = 5s;   // Another replicator takes over a table without a report.
   Duration error_timeout = 30s;  // Likewise with errors in all reports, if it reaches the source.
+  // Likewise for a planned promotion, which does not report during its two alterations.
+  Duration promotion_lease_timeout = 20s;
   // From the failure of a session to the next one, if a timeout has caused it, and otherwise.
   Duration transient_retry_delay = 1s;
   Duration error_retry_delay = 5s;

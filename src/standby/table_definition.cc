@@ -25,13 +25,17 @@ void DescribeSource(const TableDescription& source, proto::StandbyState& state) 
   state.set_source_table_name(source.name);
   state.clear_source_column_ids();
   for (const Column& column : source.schema->columns()) state.add_source_column_ids(column.id);
-  state.set_history_retention_ms(source.history_retention / 1ms);
+  // A source that is a standby itself has deferred these settings too.
+  state.set_history_retention_ms(
+      (source.standby ? source.standby->history_retention : source.history_retention) / 1ms);
+  const std::optional<RollingRanges>& rolling_ranges =
+      source.standby ? source.standby->rolling_ranges : source.rolling_ranges;
   state.clear_rolling_ranges();
-  if (!source.rolling_ranges) return;
+  if (!rolling_ranges) return;
   proto::RollingRanges policy;
-  policy.set_interval_ms(source.rolling_ranges->interval / 1ms);
-  policy.set_ahead_count(source.rolling_ranges->ahead_count);
-  policy.set_retention_ms(source.rolling_ranges->retention.value_or(0ms) / 1ms);
+  policy.set_interval_ms(rolling_ranges->interval / 1ms);
+  policy.set_ahead_count(rolling_ranges->ahead_count);
+  policy.set_retention_ms(rolling_ranges->retention.value_or(0ms) / 1ms);
   state.set_rolling_ranges(policy.SerializeAsString());
 }
 
@@ -57,22 +61,18 @@ schema::SchemaAlteration PlanColumns(const AlterationInput& input) {
 }
 
 void PlanRanges(const AlterationInput& input, proto::AlterTableRequest& request) {
-  const auto has_range = [](const std::vector<schema::KeyRange>& ranges, const auto& range) {
-    const auto match = std::ranges::lower_bound(ranges, range.lower, {}, &schema::KeyRange::lower);
-    return match != ranges.end() && *match == range;
-  };
   std::vector<schema::KeyRange> remaining_ranges;
   for (const schema::KeyRange& range : input.standby.ranges) {
     // A table that is created without ranges gets the unbounded one.
     if (OverlapsAnyRange(range, input.dropped_ranges) ||
-        (!has_range(input.source.ranges, range) && !OverlapsAnyRange(range, input.kept_ranges))) {
+        (!HasRange(input.source.ranges, range) && !OverlapsAnyRange(range, input.kept_ranges))) {
       *request.add_drop_ranges() = EncodeRange(input.standby, range);
     } else {
       remaining_ranges.push_back(range);
     }
   }
   for (const schema::KeyRange& range : input.source.ranges) {
-    if (!OverlapsAnyRange(range, input.kept_ranges) && !has_range(remaining_ranges, range)) {
+    if (!OverlapsAnyRange(range, input.kept_ranges) && !HasRange(remaining_ranges, range)) {
       *request.add_add_ranges() = EncodeRange(input.source, range);
     }
   }
@@ -98,6 +98,12 @@ proto::CreateTableRequest MakeStandbyCreation(const TableDescription& source) {
   request.set_auto_split(source.auto_split);
   DescribeSource(source, *request.mutable_standby());
   return request;
+}
+
+bool HasRange(std::span<const schema::KeyRange> sorted_ranges, const schema::KeyRange& range) {
+  const auto match =
+      std::ranges::lower_bound(sorted_ranges, range.lower, {}, &schema::KeyRange::lower);
+  return match != sorted_ranges.end() && *match == range;
 }
 
 bool OverlapsAnyRange(const schema::KeyRange& range, std::span<const schema::KeyRange> ranges) {

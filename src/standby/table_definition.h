@@ -19,6 +19,7 @@ inline constexpr Duration kMinStandbyRetention = 24h;
 // Sets all fields except the request ID, and in `standby` the source cluster and the timestamps.
 proto::CreateTableRequest MakeStandbyCreation(const TableDescription& source);
 
+bool HasRange(std::span<const schema::KeyRange> sorted_ranges, const schema::KeyRange& range);
 bool OverlapsAnyRange(const schema::KeyRange& range, std::span<const schema::KeyRange> ranges);
 
 // The name of a standby while its source's new name belongs to another table. Its former name is

@@ -12,8 +12,7 @@ TableReplication::TableReplication(const Runtime& runtime, const StandbyOptions&
       table_name_(table.table_name()),
       failures_([this](const absl::Status& status) { HandleFailure(status); }),
       session_(runtime, options, failures_),
-      source_(runtime, options.MakeSourceOptions({table.state().source_masters().begin(),
-                                                  table.state().source_masters().end()})),
+      source_(runtime, options.MakeSourceOptions(ListSourceMasters(table.state()))),
       copy_(options, failures_, source_, session_, progress_),
       applier_(options, failures_, source_, session_, progress_),
       report_timer_(runtime.executor) {
@@ -33,9 +32,28 @@ void TableReplication::BeginSession(const proto::StandbyStatus& table,
     progress_ = session_.state().progress();
     ReportPeriodically();
     OpenSourceTable(source_, session_.state(), options_.call_timeout, failures_.Then([this] {
-      progress_.has_copy() ? StartCopy() : applier_.Start();
+      AdvanceSourceCounter(source_, session_.state(), progress_, options_.call_timeout,
+                           failures_.Then([this] {
+                             ScheduleSourceCheck();
+                             progress_.has_copy() ? StartCopy() : applier_.Start();
+                           }));
     }));
   });
+}
+
+// The first copy and a catch-up write rows for a long time without a checkpoint.
+void TableReplication::ScheduleSourceCheck() {
+  source_check_timer_.Start(
+      runtime_.clock.GetMonotonicTime() + options_.report_interval,
+      [this, previous_counter = progress_.source_counter()] {
+        if (failures_.has_failed()) return;
+        if (progress_.source_counter() != previous_counter) return ScheduleSourceCheck();
+        AdvanceSourceCounter(source_, session_.state(), progress_, options_.call_timeout,
+                             [this](const absl::Status& status) {
+                               status.ok() || client::IsTransient(status) ? ScheduleSourceCheck()
+                                                                          : failures_.Fail(status);
+                             });
+      });
 }
 
 void TableReplication::ReportPeriodically() {

@@ -25,6 +25,7 @@ class TableReplication {
  private:
   void BeginSession(const proto::StandbyStatus& table, const proto::StandbySession& identity);
   void ReportPeriodically();
+  void ScheduleSourceCheck();
   void StartCopy();
   void HandleFailure(const absl::Status& status);
 
@@ -38,6 +39,7 @@ class TableReplication {
   FirstCopy copy_;
   ChangeApplier applier_;
   Timer report_timer_;
+  Timer source_check_timer_{runtime_.executor};
   MonotonicTime end_time_ = MonotonicTime::max();
 };
 

@@ -70,6 +70,12 @@ void TableSession::AdoptTable(const proto::TableInfo& info, StatusCallback on_do
 }
 
 void TableSession::ReportProgress(proto::StandbyProgress progress) {
+  SendReport(std::move(progress), /*ignores_refusal=*/false);
+}
+
+void TableSession::RenewLease() { SendReport(state_.progress(), /*ignores_refusal=*/true); }
+
+void TableSession::SendReport(proto::StandbyProgress progress, bool ignores_refusal) {
   if (has_unresolved_alteration_ || std::exchange(is_reporting_, true)) return;
   proto::ReportStandbyProgressRequest request;
   request.set_table_id(table_id_.value());
@@ -79,9 +85,9 @@ void TableSession::ReportProgress(proto::StandbyProgress progress) {
   client_.core.GetMasterClient().Call<proto::ReportStandbyProgressResponse>(
       proto::METHOD_REPORT_STANDBY_PROGRESS, std::move(request),
       client_.runtime.clock.GetMonotonicTime() + options_.report_interval * 2,
-      [this](const auto& response) {
+      [this, ignores_refusal](const auto& response) {
         is_reporting_ = false;
-        if (!response.ok() && !client::IsTransient(response.status())) {
+        if (!response.ok() && !ignores_refusal && !client::IsTransient(response.status())) {
           failures_.Fail(response.status());
         }
       });

@@ -34,6 +34,9 @@ class TableSession {
   // Sends `progress` unless it is sending an earlier one, or an alteration has an unknown outcome.
   void ReportProgress(proto::StandbyProgress progress);
 
+  // Reports the stored progress again. A refusal is ignored, since the session may have ended.
+  void RenewLease();
+
   // The rows of one key are applied in the order of the calls. `column_ids` is as in
   // MakeReplicatedRows(). With `skips_missing_ranges`, a row outside the table's ranges is dropped.
   void WriteRows(std::vector<RowSlice> slices, std::vector<schema::ColumnId> column_ids,
@@ -46,6 +49,7 @@ class TableSession {
   }
 
  private:
+  void SendReport(proto::StandbyProgress progress, bool ignores_refusal);
   void AdoptTable(const proto::TableInfo& info, StatusCallback on_done);
 
   const StandbyOptions& options_;

@@ -4,7 +4,7 @@ import json
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
-from datetime import UTC, date, datetime
+from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 from threading import Event
 
@@ -258,3 +258,47 @@ def test_standby_keeps_its_checkpoint_after_a_forced_recovery_of_the_source(site
     wait_until(lambda: "forced recovery" in (admin.list_tables()[0].error or ""))
     admin.promote_table("events", source_lost=True)
     assert read_counts(standby) == {1: 2}
+
+
+def test_backup_needs_a_checkpoint_and_has_the_settings_of_the_source(
+    start_cluster, run_nyala, tmp_path
+):
+    options = {"master_count": 1, "tserver_count": 3, "memory_limit": "64MiB"}
+    source, standby = start_cluster(**options), start_cluster(**options)
+    admin = StandbyAdmin(standby.masters)
+    policy = nyala.RollingRanges(timedelta(days=1))
+
+    def run_command(*arguments, exit_code=0):
+        result = run_nyala(*arguments, masters=standby.masters, exit_code=exit_code)
+        return result.stdout + result.stderr
+
+    with source.connect() as client:
+        client.create_table(
+            "readings",
+            pa.schema([("time", pa.timestamp("us", "UTC"))]),
+            ["time"],
+            range_columns=["time"],
+            hash_buckets=1,
+            rolling_ranges=policy,
+            history_retention=timedelta(hours=1),
+        ).insert([{"time": datetime.now(UTC)}])
+    admin.create_replication(source.masters, "readings")
+    backups = str(tmp_path / "backups")
+    with standby.connect() as client:
+        create_events(client)
+        assert "Left out: standby table 'readings'" in run_command("backup", "create", backups)
+        for arguments in (
+            ["backup", "create", backups, "--table", "readings"],
+            ["table", "export", "readings", str(tmp_path / "readings.parquet")],
+        ):
+            assert "no complete copy" in run_command(*arguments, exit_code=1)
+
+        standby.add_replicators(1)
+        wait_for_checkpoint(admin)
+        assert "Left out" not in run_command("backup", "create", backups)
+        run_command("backup", "restore", backups, "--table", "readings=restored")
+        table = client.open_table("restored")
+        assert table.scan([]).count_rows() == 1
+        assert table.description.rolling_ranges == policy
+        assert table.description.history_retention == timedelta(hours=1)
+    assert "lacks the source's rolling ranges" in run_command("replication", "drop", "readings")

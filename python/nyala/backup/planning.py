@@ -1,7 +1,7 @@
 """Fixes the snapshot of a backup, and creates the scan tokens of its tablets."""
 
 import uuid
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import pyarrow as pa
@@ -35,6 +35,7 @@ def plan_backup(
     full: bool = False,
     restart: bool = False,
     plan_only: bool = True,
+    report_notice: Callable[[str], None] = lambda _: None,
 ) -> Backup:
     """Returns the unfinished backup, or fixes the snapshot of a new one (default: all tables).
 
@@ -51,7 +52,20 @@ def plan_backup(
                 + RESTART_ADVICE
             )
         return plan
-    accepts_plain_run = plan_only or not table_names
+    plan = _plan_with_retries(client, archive, table_names, full, plan_only or not table_names)
+    for description in [] if table_names else client.describe_tables():
+        if description.standby and description.name not in plan.tables:
+            report_notice(f"Left out: {_describe_unreadable_standby(description)}.")
+    return plan
+
+
+def _plan_with_retries(
+    client: Client,
+    archive: Archive,
+    table_names: Sequence[str],
+    full: bool,
+    accepts_plain_run: bool,
+) -> Backup:
     for _ in range(MAX_REPLAN_COUNT):
         names = list(table_names) or _list_user_tables(client)
         try:
@@ -74,7 +88,22 @@ def _is_reused_name_error(error: Error) -> bool:
 
 
 def _list_user_tables(client: Client) -> list[str]:
-    return [name for name in client.list_tables() if not RESTORE_TABLE_PATTERN.match(name)]
+    return [
+        description.name
+        for description in client.describe_tables()
+        if _is_readable(description) and not RESTORE_TABLE_PATTERN.match(description.name)
+    ]
+
+
+def _is_readable(description: TableDescription) -> bool:
+    return description.standby is None or description.standby.is_readable
+
+
+def _describe_unreadable_standby(description: TableDescription) -> str:
+    return (
+        f"standby table {description.name!r} has no complete copy of its source, or is damaged; "
+        "see `nyala replication status`"
+    )
 
 
 def find_unfinished_plan(archive: Archive) -> Backup | None:
@@ -94,7 +123,12 @@ def _plan_new_backup(
 ) -> Backup:
     tables = {name: client.open_table(name) for name in table_names}
     if not tables:
-        raise InvalidArgument("the cluster has no table to back up")
+        raise InvalidArgument(
+            "the cluster has no table to back up; an incomplete standby table is left out"
+        )
+    for table in tables.values():
+        if not _is_readable(table.description):
+            raise Error(_describe_unreadable_standby(table.description))
     first_ranges = {
         name: export_definition(table.description)["ranges"] for name, table in tables.items()
     }

@@ -69,7 +69,15 @@ def run_create(
     """Add a backup of one snapshot to URI, or continue an unfinished one."""
     archive = Archive(uri)
     if shard is None:
-        plan = plan_backup(client, archive, table_names, full, restart, plan_only)
+        plan = plan_backup(
+            client,
+            archive,
+            table_names,
+            full,
+            restart,
+            plan_only,
+            lambda notice: click.echo(notice, err=True),
+        )
         if plan_only:
             return _print_backup("Planned", plan, as_json)
     elif table_names or full or restart or plan_only:

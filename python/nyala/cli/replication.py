@@ -17,7 +17,9 @@ from nyala.cli.output import (
     print_json,
     print_table,
 )
+from nyala.cli.table_policies import describe_rolling_ranges
 from nyala.client import connect
+from nyala.description import TableDescription
 from nyala.errors import DEFAULT_TIMEOUT, AlreadyExists, Error
 from nyala.standby import Promotion, StandbyAdmin, StandbyTable
 
@@ -69,7 +71,7 @@ def create_replications(
     if new_name and len(names) != 1:
         raise click.UsageError("--as needs exactly one table")
     admin = StandbyAdmin(masters, certs_dir)
-    standbys = {each.table: each for each in admin.list_tables()} if selects_all else {}
+    standbys = {each.table: each for each in admin.list_tables()}
     if selects_all:
         source_ids = {(each.source_cluster_id, each.source_table_id) for each in standbys.values()}
         with connect(source_masters, certs_dir) as source:
@@ -78,12 +80,14 @@ def create_replications(
         names = [each.name for each in tables if (cluster_id, each.table_id) not in source_ids]
 
     def create_replication(name: str) -> str:
-        if name in standbys:
+        if selects_all and name in standbys:
             raise AlreadyExists(
                 f"standby table {name!r} follows another source table, perhaps a dropped one of "
                 "that name; run `nyala replication drop` for it, and then drop or rename it"
             )
         admin.create_replication(source_masters, name, new_name, replication_factor)
+        if (new_name or name) in standbys:
+            return f"Standby table {new_name or name!r} has the new addresses of its source."
         return f"Created standby table {new_name or name!r}."
 
     _run_for_tables(create_replication, names)
@@ -168,14 +172,21 @@ def promote_tables(
 @replication.command("drop")
 @tables_argument
 @all_option
-@admin_option
-def drop_replications(admin: StandbyAdmin, names: Sequence[str], selects_all: bool) -> None:
+@masters_option
+@certs_dir_option
+def drop_replications(
+    masters: str, certs_dir: str | None, names: Sequence[str], selects_all: bool
+) -> None:
     """Stop following the source. The tables stay read-only, until you drop them."""
     _check_selection(names, selects_all)
+    admin = StandbyAdmin(masters, certs_dir)
+    with connect(masters, certs_dir) as client:
+        descriptions = {each.name: each for each in client.describe_tables()}
 
     def drop_replication(name: str) -> str:
         admin.drop_replication(name)
-        return f"Table {name!r} no longer follows its source. `nyala table drop` deletes its rows."
+        line = f"Table {name!r} no longer follows its source. `nyala table drop` deletes its rows."
+        return line + (_describe_lost_settings(descriptions[name]) if name in descriptions else "")
 
     _run_for_tables(drop_replication, names or _list_standby_names(admin))
 
@@ -239,6 +250,23 @@ def _describe_state(table: StandbyTable) -> str:
     return (
         f"copying: {copy.copied_tablet_count:,} of {copy.tablet_count:,} tablets, "
         f"{copy.row_count:,} rows"
+    )
+
+
+def _describe_lost_settings(description: TableDescription) -> str:
+    """Only a promotion applies them, since they may delete the last copy of some rows."""
+    if (standby := description.standby) is None:
+        return ""
+    settings = []
+    if standby.rolling_ranges:
+        settings.append(f"rolling ranges ({describe_rolling_ranges(standby.rolling_ranges)})")
+    if standby.history_retention != description.history_retention:
+        settings.append(f"history retention ({standby.history_retention})")
+    if not settings:
+        return ""
+    return (
+        f" It lacks the source's {' and '.join(settings)}; after `unfreeze`, use "
+        "`nyala table alter`."
     )
 
 

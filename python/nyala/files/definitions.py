@@ -73,7 +73,9 @@ def export_definition(description: TableDescription) -> dict[str, Any]:
         value = description.defaults.get(field.name)
         return None if value is None else format_value(value, field)
 
-    policy = description.rolling_ranges
+    # A copy of a standby is an ordinary table, so it needs the settings of a promotion.
+    settings = description.standby or description
+    policy = settings.rolling_ranges
     return {
         "name": description.name,
         "columns": [
@@ -102,7 +104,7 @@ def export_definition(description: TableDescription) -> dict[str, Any]:
         "auto_split": description.auto_split,
         "tablet_count": description.tablet_count,
         "replication_factor": description.replication_factor,
-        "history_retention_seconds": description.history_retention.total_seconds(),
+        "history_retention_seconds": settings.history_retention.total_seconds(),
     }
 
 

@@ -36,8 +36,9 @@ void ChangeQueue::AddDescription(TableDescriptionRef table) {
   table_ = std::move(table);
   if (!is_new_version) return;
   std::vector<TableDescription::DroppedRange> drops = table_->dropped_ranges;
-  std::erase_if(drops,
-                [&](const auto& drop) { return drop.timestamp <= update_.drop_timestamp(); });
+  std::erase_if(drops, [&](const auto& drop) {
+    return drop.is_provisional || drop.timestamp <= update_.drop_timestamp();
+  });
   if (!drops.empty()) {
     proto::ChangeCursor cursor = MergeCursor();
     auto& spans = *cursor.mutable_spans();

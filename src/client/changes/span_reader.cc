@@ -33,6 +33,15 @@ bool HasNewDrop(const TableDescription& previous, const TableDescription& table,
   return false;
 }
 
+// Whether `range` replaces a provisionally dropped one, so that its rows must wait for the drop.
+bool IsWithheld(const TableDescription& table, const schema::KeyRange& range) {
+  for (auto drop = table.dropped_ranges.rbegin();
+       drop != table.dropped_ranges.rend() && drop->is_provisional; ++drop) {
+    if (!schema::IntersectRanges(drop->range, range).IsEmpty()) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 struct SpanReader::Call : ChangeCall {
@@ -78,7 +87,8 @@ void SpanReader::SetDescription(TableDescriptionRef description) {
     }
   }
   for (const schema::KeyRange& range : description->ranges) {
-    if (description_ && HasRange(*description_, range) &&
+    if (IsWithheld(*description, range)) continue;
+    if (description_ && HasRange(*description_, range) && !IsWithheld(*description_, range) &&
         !HasNewDrop(*description_, *description, range)) {
       continue;
     }

@@ -32,6 +32,10 @@ bool HasGaps(const TableDescription& table) {
   return true;
 }
 
+bool HasProvisionalDrop(const TableDescription& table) {
+  return !table.dropped_ranges.empty() && table.dropped_ranges.back().is_provisional;
+}
+
 // A range that replaces a provisionally dropped one takes writes before the drop's final timestamp.
 // A scan in that interval may have read either range, so no stream can continue it.
 absl::Status CheckStartTimestamp(const TableDescription& table, const proto::ChangeCursor& cursor) {
@@ -51,6 +55,20 @@ absl::Status CheckStartTimestamp(const TableDescription& table, const proto::Cha
   return absl::OkStatus();
 }
 
+// The stream would report the loss of a range as a drop, and its consumer would delete the rows.
+absl::Status CheckPresumedDrops(const TableDescription& table, const proto::ChangeCursor& cursor) {
+  for (const TableDescription::DroppedRange& drop : table.dropped_ranges) {
+    const Timestamp recovery_timestamp =
+        drop.provisional_timestamp != 0 ? drop.provisional_timestamp : drop.timestamp;
+    if (!drop.is_presumed || recovery_timestamp <= cursor.start_timestamp()) continue;
+    return absl::OutOfRangeError(absl::StrCat(
+        "the change stream starts at timestamp ", cursor.start_timestamp(),
+        ", and `nyala master recover` may have lost a range at timestamp ", recovery_timestamp,
+        "; scan the table again, and stream from the scan's timestamp"));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status CheckDescription(const TableDescription& table, const proto::ChangeCursor& cursor) {
   for (const char* name : {schema::kChangeTimestampColumnName, schema::kChangeDeletionColumnName}) {
     if (!table.schema->FindColumnByName(name)) continue;
@@ -58,6 +76,7 @@ absl::Status CheckDescription(const TableDescription& table, const proto::Change
                                                    "'; rename the table's column of that name"));
   }
   NYALA_RETURN_IF_ERROR(CheckStartTimestamp(table, cursor));
+  NYALA_RETURN_IF_ERROR(CheckPresumedDrops(table, cursor));
   Timestamp min_timestamp = table.min_scan_timestamp;
   if (!table.dropped_ranges.empty() && table.dropped_ranges.front().is_merged &&
       table.dropped_ranges.front().timestamp > cursor.drop_timestamp()) {
@@ -106,10 +125,11 @@ class TableChanges final : public ChangeSource, private SpanReader::Listener {
 
  private:
   std::string DescribeDelay() const {
-    return absl::StrCat(
-        "the change stream has not advanced from timestamp ",
-        queue_.cursor_fields().resolved_timestamp(), " within the timeout: ",
-        HasProvisionalDrop() ? "a dropped range awaits its timestamp" : reader_->DescribeDelay());
+    return absl::StrCat("the change stream has not advanced from timestamp ",
+                        queue_.cursor_fields().resolved_timestamp(), " within the timeout: ",
+                        HasProvisionalDrop(*table_.description())
+                            ? "a dropped range awaits its timestamp"
+                            : reader_->DescribeDelay());
   }
 
   // The batches that precede a failure are still read.
@@ -135,17 +155,13 @@ class TableChanges final : public ChangeSource, private SpanReader::Listener {
         }));
   }
 
-  bool HasProvisionalDrop() const {
-    const auto& drops = table_.description()->dropped_ranges;
-    return !drops.empty() && drops.back().is_provisional;
-  }
-
   // Returns whether the stream has the cached description. That of a provisional drop waits, since
-  // the drop's timestamp will still rise.
+  // the drop's timestamp will still rise. Only a first description does not: the stream then
+  // withholds the drop, the ranges that replace it, and the resolved timestamp.
   bool AdoptDescription() {
     if (!failure_.ok()) return false;
     if (description_ == table_.description()) return true;
-    if (HasProvisionalDrop()) return false;
+    if (description_ && HasProvisionalDrop(*table_.description())) return false;
     if (absl::Status status = CheckDescription(*table_.description(), queue_.cursor_fields());
         !status.ok()) {
       OnFailure(AddTableName(*table_.description(), status));
@@ -202,7 +218,7 @@ class TableChanges final : public ChangeSource, private SpanReader::Listener {
   // A drop follows all that the range's tablets have answered. Only an added range can so have
   // versions that no span holds back, and those follow `catalog_timestamp_`.
   void AdvanceResolvedTimestamp() {
-    if (!description_ || !failure_.ok()) return;
+    if (!description_ || !failure_.ok() || HasProvisionalDrop(*description_)) return;
     const Timestamp timestamp = reader_->ComputeMinTimestamp().value_or(catalog_timestamp_);
     queue_.AdvanceResolvedTimestamp(HasGaps(*description_) ? std::min(timestamp, catalog_timestamp_)
                                                            : timestamp);

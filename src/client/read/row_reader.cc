@@ -2,6 +2,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "client/rows/value_format.h"
+#include "client/table_description.h"
 #include "schema/row.h"
 
 namespace nyala::client {
@@ -101,7 +102,18 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     StartRound();
   }
 
+  // The cached state of a standby may be outdated.
+  void ConfirmRefusal() {
+    table_.RefreshDescription([weak = weak_from_this()](const absl::Status& status) {
+      const auto self = weak.lock();
+      if (!self) return;
+      const absl::Status result = status.ok() ? CheckReadable(*self->table_.description()) : status;
+      result.ok() || IsTransient(result) ? self->StartRound() : self->Finish(result);
+    });
+  }
+
   void DispatchCalls() {
+    if (!CheckReadable(*table_.description()).ok()) return ConfirmRefusal();
     result_.table = table_.description();
     result_.rows.assign(keys_.size(), std::nullopt);
     pending_call_count_ = 0;

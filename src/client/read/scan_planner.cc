@@ -7,6 +7,7 @@
 #include "base/callback_guard.h"
 #include "client/read/snapshot_validation.h"
 #include "client/rows/value_format.h"
+#include "client/table_description.h"
 #include "proto/tserver_read.pb.h"
 
 namespace nyala::client {
@@ -81,6 +82,11 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
     const schema::Schema& schema = *plan_.table->schema;
     if (const absl::Status status = BindScanQuery(query_, plan_); !status.ok()) {
       return is_refreshed_ ? Finish(AddTableName(*plan_.table, status)) : RefreshDescription();
+    }
+    // A scan with limit 0 only fixes a timestamp.
+    if (const absl::Status status = CheckReadable(*plan_.table);
+        !status.ok() && query_.options.limit != 0U) {
+      return is_refreshed_ ? Finish(status) : RefreshDescription();
     }
     pruner_.emplace(schema, plan_.table->partition_schema, plan_.spec.predicates);
     if (const std::optional<std::string> missing_key = CollectTablets())

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <span>
+#include <tuple>
 
 #include "absl/strings/str_cat.h"
 #include "base/check.h"
@@ -50,6 +51,12 @@ std::pair<uint32_t, uint32_t> GetBucketInterval(const schema::KeyRange& partitio
                         : schema::PartitionSchema::GetBucket(upper) + (ends_inside_bucket ? 1 : 0)};
 }
 
+// Orders the descriptions of one table. The last two parts change without a new version.
+auto GetRecency(const TableDescription& table) {
+  return std::tuple(table.version, table.standby.value_or(TableDescription::Standby()).state,
+                    !HasPendingTimestamp(table));
+}
+
 bool IsSameRange(const RangeLocations& cached, const proto::KeyRange& listed) {
   return cached.range().lower == listed.lower() && cached.range().upper == listed.upper() &&
          cached.bucket_count() == listed.bucket_count();
@@ -71,8 +78,7 @@ CachedTable::CachedTable(CoreContext& context, MasterClient& masters, ServerDire
       bucket_layout_(description_->bucket_layout) {}
 
 void CachedTable::UpdateDescription(TableDescriptionRef description) {
-  if (std::pair(description->version, !HasPendingTimestamp(*description)) >
-      std::pair(description_->version, !HasPendingTimestamp(*description_))) {
+  if (GetRecency(*description) > GetRecency(*description_)) {
     auto successor = std::make_shared<TableDescription>(*description);
     successor->first_added_column_id = description_->first_added_column_id != 0
                                            ? description_->first_added_column_id

@@ -13,6 +13,9 @@ namespace {
 
 using Operation = proto::TableOperation;
 
+// Per table. Nothing else removes the counter of a standby whose replication has ended.
+constexpr size_t kMaxStandbyCounterCount = 64;
+
 // Replaces the records that are older than the table's history by one that covers them all, so that
 // the list stays bounded and an expired scan still fails.
 void MergeExpiredDroppedRanges(proto::TableInfo& info) {
@@ -99,6 +102,12 @@ void ExtendSuspendedOperation(Table& table) {
 bool Table::IsVisible() const {
   return info.version() != 0 &&
          !(operation && operation->is_drop() && operation->stage() == Operation::REMOVING);
+}
+
+uint64_t Table::GetStandbyCounter(uint64_t standby_id) const {
+  const auto counter =
+      std::ranges::find(standby_counters, standby_id, &proto::StandbyCounter::standby_id);
+  return counter != standby_counters.end() ? counter->value() : 0;
 }
 
 bool Table::HasProvisionalDrop() const {
@@ -193,6 +202,9 @@ absl::Status Catalog::ApplyCommand(const proto::CatalogCommand& command, Timesta
       break;
     case proto::CatalogCommand::kReportStandbyProgress:
       ReportStandbyProgress(command.report_standby_progress());
+      break;
+    case proto::CatalogCommand::kAdvanceStandbyCounter:
+      AdvanceStandbyCounter(command.advance_standby_counter());
       break;
     case proto::CatalogCommand::kRefuseRequest:
       RecordRequest(command.refuse_request());
@@ -405,8 +417,23 @@ void Catalog::ReportStandbyProgress(const proto::ReportStandbyProgressRequest& r
   proto::StandbyState& state = *table->second.info.mutable_standby();
   if (!state.is_damaged() && state.session().session_id() == report.session_id() &&
       state.progress().sequence_number() < report.progress().sequence_number()) {
+    ExcludeFirstCopy(report.progress(), table->second.info);
     *state.mutable_progress() = report.progress();
   }
+}
+
+void Catalog::AdvanceStandbyCounter(const proto::AdvanceStandbyCounterRequest& request) {
+  const auto table = tables_.find(TableId(request.table_id()));
+  if (table == tables_.end()) return;
+  const uint64_t value = table->second.GetStandbyCounter(request.standby_id());
+  if (value < request.min_value()) return;
+  std::vector<proto::StandbyCounter>& counters = table->second.standby_counters;
+  std::erase_if(counters,
+                [&](const auto& each) { return each.standby_id() == request.standby_id(); });
+  if (counters.size() >= kMaxStandbyCounterCount) counters.erase(counters.begin());
+  proto::StandbyCounter& counter = counters.emplace_back();
+  counter.set_standby_id(request.standby_id());
+  counter.set_value(value + 1);
 }
 
 void Catalog::PublishTarget(Table& table, Timestamp timestamp, bool is_drop_provisional) {

@@ -67,6 +67,7 @@ struct Table {
   uint32_t GetReplicationFactor() const;
   // The drops after a provisional one are provisional too, which keeps their timestamps in order.
   bool HasProvisionalDrop() const;
+  uint64_t GetStandbyCounter(uint64_t standby_id) const;  // 0 for an unknown standby.
   const proto::TableInfo& GetLatestInfo() const { return operation ? operation->target() : info; }
   // Requires `operation`.
   const proto::TableOperation& GetOldestOperation() const {
@@ -97,6 +98,7 @@ struct Table {
   std::optional<proto::TableOperation> suspended_operation;
   TabletId last_dropped_tablet_id;  // See DropRecorder.
   int64_t expiry_time = 0;          // The last stored reading of its ExpiryClock, or 0.
+  std::vector<proto::StandbyCounter> standby_counters;  // The least recently advanced is first.
 };
 
 // Called while a command is applied or a snapshot is restored.
@@ -214,6 +216,7 @@ class Catalog {
                         Timestamp timestamp);
   void ConfirmDrops(const proto::CatalogCommand::ConfirmDrops& command, Timestamp timestamp);
   void ReportStandbyProgress(const proto::ReportStandbyProgressRequest& report);
+  void AdvanceStandbyCounter(const proto::AdvanceStandbyCounterRequest& request);
   void PublishTarget(Table& table, Timestamp timestamp, bool is_drop_provisional);
   void DropUnfinishedTable(Table& table, uint64_t request_id);
   void FinishOperation(TableId table_id);

@@ -74,6 +74,8 @@ absl::AnyInvocable<std::string()> Catalog::CreateSnapshotEncoder() const {
     }
     output.set_last_dropped_tablet_id(table.last_dropped_tablet_id.value());
     output.set_expiry_time(table.expiry_time);
+    output.mutable_standby_counters()->Assign(table.standby_counters.begin(),
+                                              table.standby_counters.end());
   }
   EncodeSplits(snapshot);
   if (access_policy_.version() != 0) *snapshot.mutable_access_policy() = access_policy_.message();
@@ -165,6 +167,7 @@ absl::Status Catalog::RestoreSnapshot(std::string_view bytes) {
     if (input.has_suspended_operation()) table.suspended_operation = input.suspended_operation();
     table.last_dropped_tablet_id = TabletId(input.last_dropped_tablet_id());
     table.expiry_time = input.expiry_time();
+    table.standby_counters.assign(input.standby_counters().begin(), input.standby_counters().end());
     if (table.IsVisible()) restored.table_ids_by_name_[table.info.name()] = table_id;
   }
 

@@ -1,11 +1,17 @@
 #include "master/catalog/standby_damage.h"
 
+#include <algorithm>
 #include <string>
 #include <utility>
 
 #include "absl/strings/str_cat.h"
 
 namespace nyala::master {
+
+void ExcludeFirstCopy(const proto::StandbyProgress& progress, proto::TableInfo& info) {
+  if (info.standby().progress().standby_timestamp() != 0) return;
+  info.set_min_scan_timestamp(std::max(info.min_scan_timestamp(), progress.standby_timestamp()));
+}
 
 void MarkStandbyDamaged(std::string_view command, proto::TableInfo& info) {
   if (!info.has_standby()) return;

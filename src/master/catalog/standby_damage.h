@@ -1,4 +1,4 @@
-// Invalidates the checkpoint of a standby table that a recovery has affected.
+// Records which snapshots of a standby table may lack rows.
 #pragma once
 
 #include <string_view>
@@ -6,6 +6,10 @@
 #include "proto/master.pb.h"
 
 namespace nyala::master {
+
+// Precedes the storing of `progress`. If that has the first checkpoint, the earlier snapshots of
+// the table, which lack rows, expire.
+void ExcludeFirstCopy(const proto::StandbyProgress& progress, proto::TableInfo& info);
 
 // Does nothing unless `info` is a standby. `command` names the recovery in the table's error.
 void MarkStandbyDamaged(std::string_view command, proto::TableInfo& info);

@@ -5,6 +5,8 @@
 
 #include "absl/strings/str_cat.h"
 #include "base/check.h"
+#include "base/release.h"
+#include "master/catalog/standby_damage.h"
 #include "master/ddl/ddl_validation.h"
 #include "schema/schema_alteration.h"
 
@@ -59,6 +61,28 @@ bool ChangesOnlyNameOrFlag(proto::AlterTableRequest request) {
   return request.ByteSizeLong() == 0;
 }
 
+// Requires that the command of `request` has been applied.
+void RespondWithCounter(const MasterContext& context,
+                        const proto::AdvanceStandbyCounterRequest& request, rpc::ServerCall& call) {
+  const TableId table_id(request.table_id());
+  const Table* table = context.catalog.FindVisibleTable(table_id);
+  if (table == nullptr) return call.RespondWithError(MakeTableNotFoundError(table_id));
+  proto::AdvanceStandbyCounterResponse response;
+  response.set_value(table->GetStandbyCounter(request.standby_id()));
+  if (response.value() <= request.min_value()) {
+    return call.RespondWithError(absl::FailedPreconditionError(absl::StrCat(
+        "the source has lost history, by a restore of its disks or `nyala master recover`: its "
+        "counter for this standby is ",
+        response.value(), ", and was ", request.min_value(),
+        ". The standby keeps its last checkpoint; promote it with --source-lost, or create a new "
+        "one")));
+  }
+  for (const proto::ServerAddress& master : context.ListMasters()) {
+    if (!master.address().empty()) response.add_master_addresses(master.address());
+  }
+  call.Respond(response);
+}
+
 }  // namespace
 
 absl::Status CheckAlterable(const proto::TableInfo& info, const proto::AlterTableRequest& request) {
@@ -102,11 +126,16 @@ absl::Status PlanStandbyState(const Catalog& catalog, const proto::AlterTableReq
       state = target.standby();
       *state.mutable_session() = change.state().session();
       state.set_is_promoting(change.state().is_promoting());
+      if (!change.state().source_masters().empty()) {
+        *state.mutable_source_masters() = change.state().source_masters();
+        state.mutable_progress()->clear_source_masters();
+      }
       // The promotion's rollback undoes the changes after the checkpoint.
       if (state.is_promoting()) state.mutable_progress()->clear_resume_timestamp();
     } else if (!state.has_progress()) {
       *state.mutable_progress() = target.standby().progress();
     }
+    ExcludeFirstCopy(state.progress(), target);
     *target.mutable_standby() = std::move(state);
   } else {
     target.clear_standby();
@@ -141,6 +170,32 @@ void HandleReportStandbyProgress(const MasterContext& context,
     return context.RedirectCall<proto::ReportStandbyProgressResponse>(call);
   }
   call.Respond(proto::ReportStandbyProgressResponse());
+}
+
+void HandleAdvanceStandbyCounter(const MasterContext& context,
+                                 const proto::AdvanceStandbyCounterRequest& request,
+                                 rpc::ServerCallPtr call) {
+  if (const absl::Status status = CheckClusterLevel(context.catalog.feature_level(),
+                                                    kRelease06FeatureLevel, "standby tables");
+      !status.ok()) {
+    return call->RespondWithError(status);
+  }
+  proto::CatalogCommand command;
+  *command.mutable_advance_standby_counter() = request;
+  const LogIndex index = context.ProposeCommand(std::move(command));
+  if (index == 0) return context.RedirectCall<proto::AdvanceStandbyCounterResponse>(*call);
+  replication::Replica& replica = *context.FindCatalogReplica();
+  replica.WaitUntilApplied(
+      index, [&context, request, term = replica.GetTerm(),
+              call = std::move(call)](const absl::StatusOr<LogIndex>& applied_index) {
+        // A later leader may have replaced the command.
+        const replication::Replica* current =
+            applied_index.ok() ? context.FindCatalogReplica() : nullptr;
+        if (current == nullptr || current->GetTerm() != term) {
+          return context.RedirectCall<proto::AdvanceStandbyCounterResponse>(*call);
+        }
+        RespondWithCounter(context, request, *call);
+      });
 }
 
 uint64_t ComputeStandbyLagMs(const proto::StandbyState& state, int64_t wall_time_nanos) {

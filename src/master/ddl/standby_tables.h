@@ -21,6 +21,11 @@ void HandleReportStandbyProgress(const MasterContext& context,
                                  proto::ReportStandbyProgressRequest request,
                                  rpc::ServerCall& call);
 
+// On the source of a standby.
+void HandleAdvanceStandbyCounter(const MasterContext& context,
+                                 const proto::AdvanceStandbyCounterRequest& request,
+                                 rpc::ServerCallPtr call);
+
 uint64_t ComputeStandbyLagMs(const proto::StandbyState& state, int64_t wall_time_nanos);
 
 void DescribeStandbyTables(const MasterContext& context, proto::GetClusterStatusResponse& response);

@@ -387,6 +387,7 @@ class Reconciler {
       record.mutable_range()->set_upper(upper);
       record.set_timestamp(timestamp_);
       record.set_is_provisional(is_provisional);
+      record.set_is_presumed(true);
     };
     std::string gap_start;
     for (const proto::KeyRange& range : info.ranges()) {

@@ -215,6 +215,23 @@ TEST_F(ProvisionalDropTest, StreamStartsDuringTheDropOfARangeThatIsNotReplaced) 
   EXPECT_THAT(ConfirmAndRead(OpenStream(client(), options)).value(), ElementsAre(Pair(1, 3)));
 }
 
+TEST_F(ProvisionalDropTest, NewStreamHasTheRowsOfOtherRangesBeforeTheDropIsFinal) {
+  WriteToNewRange(150);
+  const SourceRef source = OpenStream(client(), {.start_timestamp = earlier_timestamp_}).value();
+  ASSERT_THAT(client().Write(Operation::kInsert, {{2, 4}}), IsOk());
+  Pairs pairs;
+  for (absl::StatusOr<ChangeBatch> batch; (batch = ReadBatch(*source, 5s)).ok();) {
+    EXPECT_THAT(batch->dropped_ranges, testing::IsEmpty());
+    EXPECT_EQ(batch->cursor.GetResolvedTimestamp(), earlier_timestamp_);
+    AppendPairs(batch->rows, pairs);
+  }
+  EXPECT_THAT(pairs, ElementsAre(Pair(2, 4)));
+
+  SetServerCutOff(false);
+  EXPECT_EQ(ReadBatch(*source).value().dropped_ranges.size(), 1U);
+  EXPECT_THAT(ReadRows(*source, 1), ElementsAre(Pair(250, 2)));
+}
+
 TEST_F(ChangeStreamTest, TimeoutNamesTheTabletAndIsNotFinal) {
   CreateTable(DefineHashTable(1));
   const SourceRef source = OpenStream(client()).value();

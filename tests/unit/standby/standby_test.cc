@@ -531,6 +531,9 @@ class StandbyRecoveryTest : public StandbyTest {
       EXPECT_THAT(sites_.Promote({"events", is_source_lost}),
                   HasError(StatusCode::kFailedPrecondition, command));
     }
+    standby_ = sites_.OpenTable(sites_.standby(), "events");
+    EXPECT_THAT(sites_.Scan(sites_.standby(), *standby_),
+                HasError(StatusCode::kFailedPrecondition, "damaged"));
     WriteSource({{150, 1}});
     ASSERT_THAT(sites_.DropReplication("events"), IsOk());
     ASSERT_THAT(sites_.SetReadOnly(sites_.standby(), "events", false), IsOk());
@@ -563,8 +566,10 @@ TEST_F(StandbyRecoveryTest, ForcedRecoveryOfATabletPreventsThePromotion) {
   ASSERT_EQ(results.value().at(0).refusal, "");
   for (const std::string& address : lost_addresses) find_server(address).Start();
   sites_.world().RunFor(30s);
-  ASSERT_EQ(ScanStandby(), MakePairs(0, 10));
   ExpectDamage("nyala cluster recover");
+  Pairs expected = MakePairs(0, 10);
+  expected.emplace_back(150, 2);  // From ExpectDamage().
+  EXPECT_EQ(ScanStandby(), expected);
 }
 
 TEST_F(StandbyRecoveryTest, RecoveredCatalogPreventsThePromotionToAnOutdatedCheckpoint) {
@@ -588,6 +593,163 @@ TEST_F(StandbyRecoveryTest, RecoveredCatalogDoesNotMakeAPromotedTableAStandbyAga
               HasError(StatusCode::kNotFound, "no standby table"));
   EXPECT_THAT(WriteStandby(MakePairs(10, 20, 2)), IsOk());
   EXPECT_EQ(ScanStandby(), MakePairs(0, 20, 2));
+}
+
+// The parameter is whether the replicator restarts.
+class SourceRestoreTest : public StandbyTest, public testing::WithParamInterface<bool> {
+ protected:
+  // Runs `change`, and then starts all servers of the source from images that precede it.
+  template <typename Change>
+  void RestoreSourceFromBefore(Change change) {
+    const std::vector<SimulatedNode*>& servers = sites_.source().servers;
+    std::vector<simulation::DiskImage> images;
+    images.reserve(servers.size());
+    for (SimulatedNode* server : servers) images.push_back(server->disk().SaveImage());
+    change();
+    ASSERT_TRUE(sites_.WaitForCheckpoints());
+    if (GetParam()) replicator().Crash(CrashKind::kKill);
+    for (size_t index = 0; index < servers.size(); ++index) {
+      servers[index]->Crash(CrashKind::kKill);
+      servers[index]->disk().RestoreImage(images[index]);
+    }
+    for (SimulatedNode* server : servers) server->Start();
+    if (GetParam()) replicator().Start();
+  }
+
+  void ExpectLastCheckpoint(const Pairs& expected) {
+    sites_.world().RunFor(60s);
+    EXPECT_THAT(GetProgress().error(), HasSubstr("the source has lost history"));
+    ASSERT_THAT(sites_.Promote({"events", /*is_source_lost=*/true}), IsOk());
+    EXPECT_EQ(ScanStandby(), expected);
+  }
+};
+
+TEST_P(SourceRestoreTest, StandbyKeepsARangeThatTheSourceHasLost) {
+  StartReplication(DefineRangeTable(), MakePairs(190, 200));
+  RestoreSourceFromBefore([&] {
+    ASSERT_THAT(sites_.AlterTable(sites_.source(), *source_, {.add_ranges = {MakeRange(200, 300)}}),
+                IsOk());
+    WriteSource(MakePairs(200, 210));
+  });
+  ExpectLastCheckpoint(MakePairs(190, 210));
+}
+
+TEST_P(SourceRestoreTest, StandbyDoesNotMixTheRowsOfTwoHistories) {
+  StartReplication(DefineHashTable(), MakePairs(0, 10));
+  RestoreSourceFromBefore([&] { WriteSource(MakePairs(10, 20)); });
+  WriteSource(MakePairs(0, 5, 1));
+  ExpectLastCheckpoint(MakePairs(0, 20));
+}
+
+INSTANTIATE_TEST_SUITE_P(All, SourceRestoreTest, testing::Bool());
+
+TEST_F(StandbyTest, RecoveryOfTheSourcesMastersIsNoDropOfARange) {
+  TableDefinition definition = DefineRangeTable();
+  definition.hash_columns.clear();
+  definition.hash_bucket_count = 0;
+  definition.replication_factor = 1;
+  StartReplication(definition, MakePairs(190, 200));
+  const auto masters = std::span(sites_.source().servers).first(3);
+  const simulation::DiskImage image = masters[0]->disk().SaveImage();
+  ASSERT_THAT(sites_.AlterTable(sites_.source(), *source_, {.add_ranges = {MakeRange(200, 300)}}),
+              IsOk());
+  WriteSource(MakePairs(200, 210));
+  ASSERT_TRUE(sites_.WaitForCheckpoints());
+  const auto open_stream = [&](ChangeStreamOptions options) {
+    return sites_.Run<absl::StatusOr<std::shared_ptr<client::ChangeSource>>>(
+        [&](auto on_done) { sites_.source().core->OpenChangeStream(*source_, options, on_done); });
+  };
+  const std::string cursor = open_stream({}).value()->GetStartCursor().Encode();
+  const auto tablets = sites_.Run<absl::StatusOr<std::vector<TabletLocation>>>(
+      [&](auto on_done) { sites_.source().core->ListTablets(*source_, 60s, on_done); });
+  const std::string lost_address = tablets->back().leader_address;
+  for (SimulatedNode* server : sites_.source().servers) {
+    if (lost_address.starts_with(server->name())) server->Crash(CrashKind::kKill);
+  }
+  for (SimulatedNode* master : masters) {
+    master->Crash(CrashKind::kKill);
+    master->disk().RestoreImage(master == masters[0] ? image : simulation::DiskImage());
+    master->Start();
+  }
+  sites_.world().RunFor(10s);
+  ASSERT_THAT(sites_.Run<absl::StatusOr<MasterRecoveryResult>>([&](auto on_done) {
+    sites_.source().core->RecoverMasters({lost_address}, /*is_dry_run=*/false, 2min, on_done);
+  }),
+              IsOk());
+  sites_.world().RunFor(60s);
+
+  EXPECT_THAT(open_stream({.cursor = cursor}),
+              HasError(StatusCode::kOutOfRange, "may have lost a range"));
+  EXPECT_THAT(open_stream({}), IsOk());
+  EXPECT_THAT(GetProgress().error(), HasSubstr("the source has lost history"));
+  ASSERT_THAT(sites_.Promote({"events", /*is_source_lost=*/true}), IsOk());
+  EXPECT_EQ(ScanStandby(), MakePairs(190, 210));
+}
+
+TEST_F(StandbyTest, ReadsNeedTheFirstCheckpoint) {
+  CreateReplication(DefineHashTable(), MakePairs(0, 10));
+  const auto get_row = [&] {
+    return sites_.Run<absl::StatusOr<GetResult>>(
+        [&](auto on_done) { sites_.standby().core->GetRows(*standby_, {{int64_t{1}}}, 60s, on_done); });
+  };
+  const auto is_refused = HasError(StatusCode::kFailedPrecondition, "no complete copy");
+  EXPECT_THAT(sites_.Scan(sites_.standby(), *standby_), is_refused);
+  EXPECT_THAT(get_row(), is_refused);
+  const auto early_timestamp =
+      static_cast<Timestamp>(sites_.standby().client_node->runtime().clock.GetWallTimeNanos());
+  sites_.AddReplicator();
+  ASSERT_TRUE(sites_.WaitForCheckpoints());
+  EXPECT_TRUE(get_row().value().rows.at(0));
+  EXPECT_EQ(ScanStandby(), MakePairs(0, 10));
+  EXPECT_THAT(sites_.Scan(sites_.standby(), *standby_, {.timestamp = early_timestamp}),
+              HasError(StatusCode::kOutOfRange, "precedes"));
+}
+
+// The parameter is whether the source is lost.
+class AbandonedPromotionTest : public StandbyTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(AbandonedPromotionTest, ReplicationResumesOnlyAfterAPlannedOne) {
+  const bool is_source_lost = GetParam();
+  StartReplication(DefineHashTable(), MakePairs(0, 10));
+  std::unique_ptr<Promotion> promotion =
+      sites_.StartPromotion({"events", is_source_lost}, [](auto) {});
+  // The table is visible in its new version before the promotion has its response.
+  while (!sites_.ListStandbyTables().at(0).state().is_promoting()) {
+  }
+  promotion.reset();
+  ASSERT_THAT(sites_.SetReadOnly(sites_.source(), "events", false), IsOk());
+  WriteSource(MakePairs(10, 20));
+  EXPECT_EQ(sites_.WaitForCheckpoints(60s), !is_source_lost);
+  EXPECT_EQ(ScanStandby(), MakePairs(0, is_source_lost ? 10 : 20));
+}
+
+INSTANTIATE_TEST_SUITE_P(All, AbandonedPromotionTest, testing::Bool());
+
+TEST_F(StandbyTest, StandbyLearnsTheMastersOfItsSource) {
+  source_ = sites_.CreateTable(DefineHashTable());
+  std::vector<std::string>& addresses = sites_.source().master_addresses;
+  addresses.resize(1);
+  ASSERT_THAT(sites_.CreateReplication("events"), IsOk());
+  sites_.AddReplicator();
+  ASSERT_TRUE(sites_.WaitForCheckpoints());
+  sites_.source().servers[0]->Crash(CrashKind::kKill);
+  replicator().Crash(CrashKind::kKill);
+  replicator().Start();
+  EXPECT_TRUE(sites_.WaitForCheckpoints(60s));
+  EXPECT_THAT(sites_.Promote({"events"}), IsOk());
+}
+
+TEST_F(StandbyTest, RepeatedCreationReplacesTheAddressesOfTheSource) {
+  StartReplication(DefineHashTable(), MakePairs(0, 10));
+  EXPECT_THAT(sites_.CreateReplication("events"), HasError(StatusCode::kAlreadyExists, "events"));
+  std::vector<std::string>& addresses = sites_.source().master_addresses;
+  std::ranges::reverse(addresses);
+  ASSERT_THAT(sites_.CreateReplication("events"), IsOk());
+  EXPECT_THAT(sites_.ListStandbyTables().at(0).state().source_masters(),
+              testing::ElementsAreArray(addresses));
+  WriteSource(MakePairs(10, 20));
+  ASSERT_THAT(sites_.Promote({"events"}), IsOk());
+  EXPECT_EQ(ScanStandby(), MakePairs(0, 20));
 }
 
 TEST_F(StandbyTest, StandbyOutlivesTheDropOfItsSource) {
