@@ -39,5 +39,6 @@ thus encoded twice.
   update of a `GROUP BY` is two records. The throughput was not measured, because the machine was overloaded.
 - Jobs with `AT_LEAST_ONCE` checkpoints, and unbounded ones with restarts and no checkpoints, need `'sink.defer-until-checkpoint' = 'false'`.
 - A join of aggregates into some columns, or into a table with a version column, needs a `sink.retraction-mode`.
-- A source with updates and no deletes gains or loses an operator, and the new operators shift the generated IDs of a statement set's other
-  branches. So the savepoints of such jobs may need a compiled plan or the option.
+- The new operators shift the generated IDs of a statement set's other branches, and with `UPDATE_BEFORE` the planner may merge two equal
+  aggregations or normalize a source. Flink then refuses a savepoint of 0.5.0. A sink of a query without retractions in that release gets its
+  former operators from that option together with `ignore-update-before`, with which it does not ask for `UPDATE_BEFORE`.

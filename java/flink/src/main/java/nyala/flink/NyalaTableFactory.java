@@ -25,7 +25,7 @@ public final class NyalaTableFactory implements DynamicTableSinkFactory {
       ConfigOptions.key("sink.max-buffer-delay").durationType().noDefaultValue();
   private static final ConfigOption<Boolean> SKIP_REJECTED_ROWS =
       ConfigOptions.key("sink.skip-rejected-rows").booleanType().defaultValue(false);
-  private static final ConfigOption<RetractionMode> RETRACTION_MODE =
+  static final ConfigOption<RetractionMode> RETRACTION_MODE =
       ConfigOptions.key("sink.retraction-mode")
           .enumType(RetractionMode.class)
           .defaultValue(RetractionMode.DELETE_IF_SAFE);

@@ -36,15 +36,18 @@ final class NyalaTableSink implements DynamicTableSink, SupportsTargetColumnWrit
    * whose key differs from the table's. But without UPDATE_BEFORE, the joins of Flink 2.3.0 are
    * wrong: an outer join counts an update as a second match, and an inner one never retracts a row
    * that stops matching. So the one step of the planner that drops UPDATE_BEFORE is asked to keep
-   * it, for every query.
+   * it. The exception is a query without deletes whose sink would ignore it.
    */
   @Override
   public ChangelogMode getChangelogMode(ChangelogMode requestedMode) {
     if (!requestedMode.containsOnly(RowKind.INSERT) && schema.getPrimaryKey().isEmpty()) {
       throw new ValidationException("a Nyala sink needs a PRIMARY KEY to take updates and deletes");
     }
+    boolean needsUpdateBefore =
+        requestedMode.contains(RowKind.DELETE)
+            || !options.get(NyalaTableFactory.RETRACTION_MODE).ignoresUpdateBefore();
     // A delete needs its value of the version column, and so the whole row.
-    return PlannerInternals.isInferringRequiredTraits()
+    return needsUpdateBefore && PlannerInternals.isInferringRequiredTraits()
         ? ChangelogMode.all()
         : ChangelogMode.upsert(false);
   }

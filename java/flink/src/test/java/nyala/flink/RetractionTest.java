@@ -27,6 +27,7 @@ import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.runtime.client.JobCancellationException;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.table.api.ExplainDetail;
 import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
 import org.apache.flink.types.Row;
 import org.apache.flink.types.RowKind;
@@ -484,6 +485,19 @@ class RetractionTest extends SinkTestBase {
         .await();
     assertThat(IntStream.rangeClosed(1, 102).filter(id -> table.getRow(id).isPresent()))
         .containsExactly(101, 102);
+  }
+
+  /** Release 0.5.0 has this plan, so the mode lets the savepoints of a statement set apply. */
+  @Test
+  void ignoredUpdateBeforeIsNotRequested() {
+    var environment =
+        declareSink(
+            "unused",
+            "id INT PRIMARY KEY NOT ENFORCED, total BIGINT",
+            formatMode("ignore-update-before"));
+    environment.executeSql(EVENTS_VIEW);
+    String statement = "INSERT INTO sink SELECT id, COUNT(*) FROM events GROUP BY id";
+    assertThat(environment.explainSql(statement, ExplainDetail.CHANGELOG_MODE)).contains("[I,UA]");
   }
 
   /** Two rows of the query have one key of the table, and one of them is deleted. */
