@@ -65,6 +65,33 @@ class GeneratedQueryTest extends SinkTestBase {
     FAIL_AFTER_CHECKPOINT
   }
 
+  /** Emits 20 records a second. Unlike DataGeneratorSource, it cannot end after a restart. */
+  @SuppressWarnings("deprecation") // A SourceFunction has no splits to reassign.
+  private static final class TickSource
+      implements org.apache.flink.streaming.api.functions.source.legacy.SourceFunction<Long> {
+    private static final long serialVersionUID = 1;
+    private volatile boolean isCancelled;
+
+    static DataStream<Long> addToJob(StreamExecutionEnvironment job) {
+      return job.addSource(new TickSource());
+    }
+
+    @Override
+    public void run(SourceContext<Long> context) throws InterruptedException {
+      while (!isCancelled) {
+        synchronized (context.getCheckpointLock()) {
+          context.collect(0L);
+        }
+        Thread.sleep(50);
+      }
+    }
+
+    @Override
+    public void cancel() {
+      isCancelled = true;
+    }
+  }
+
   /** Emits a few rows of the input for each record, up to {@code endPosition}. */
   private static final class InputReader
       implements FlatMapFunction<Long, Row>, CheckpointedFunction, CheckpointListener {
@@ -163,7 +190,7 @@ class GeneratedQueryTest extends SinkTestBase {
       configureMiniBatches(environment, hasMiniBatches);
       createViews(
           environment,
-          createUnboundedIndexes(job)
+          TickSource.addToJob(job)
               .flatMap(new InputReader(input, endPosition), INPUT_TYPE)
               .setParallelism(1));
       JobClient jobClient =
