@@ -103,6 +103,10 @@ proto::GetLocationsResponse ListLocations(const Catalog& catalog, const ClusterV
     *response.add_ranges() = table.info.ranges(range_index);
   }
 
+  response.set_lists_all_splits(is_confirmed && std::ranges::none_of(tablet_ids, [&](TabletId id) {
+                                  return catalog.reserved_splits().contains(id);
+                                }));
+
   PageBuilder builder(catalog, view, response);
   for (size_t index = 0; index < tablets.size(); ++index) {
     if (index + kPrefetchDistance < tablets.size()) {

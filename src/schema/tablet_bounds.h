@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "schema/key_encoding.h"
 #include "schema/partition_schema.h"
 
@@ -23,5 +24,16 @@ struct TabletBounds {
   KeyRange partition;
   KeyRange primary_keys;
 };
+
+// Identifies the rows of a child tablet. Returns 0 for a root, whose `primary_keys` are unbounded.
+inline uint64_t ComputeBoundsChecksum(uint64_t table_id, const KeyRange& partition,
+                                      const KeyRange& primary_keys) {
+  if (primary_keys.lower.empty() && primary_keys.upper.empty()) return 0;
+  uint64_t checksum = table_id;
+  for (const KeyRange* range : {&partition, &primary_keys}) {
+    checksum = ComputeChecksum(range->upper, ComputeChecksum(range->lower, checksum));
+  }
+  return checksum | 1;
+}
 
 }  // namespace nyala::schema

@@ -235,7 +235,7 @@ class GetCall : public TabletCall<proto::GetResponse> {
   void ReadRows(int read_index, Tablet* tablet, OutcomeCallback on_done) {
     const auto& read = request_.reads(read_index);
     std::optional<proto::TabletError> error =
-        tablet != nullptr ? tablet->CheckAccess(read.schema_version())
+        tablet != nullptr ? tablet->CheckAccess(read.schema_version(), read.bounds_checksum())
                           : context_.tablets.MakeRoutingError(TabletId(read.tablet_id()));
     if (!error) error = CheckResponseBudget();
     if (error) return on_done(*std::move(error));

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "replication/proto_conversion.h"
 #include "runtime/scheduler.h"
+#include "schema/tablet_bounds.h"
 #include "storage/pod_buffer.h"
 #include "storage/store_split.h"
 #include "tserver/server_context.h"
@@ -305,7 +306,16 @@ proto::TabletError Tablet::MakeSplitError() const {
   return error;
 }
 
-std::optional<proto::TabletError> Tablet::CheckAccess(schema::SchemaVersion schema_version) const {
+std::optional<proto::TabletError> Tablet::CheckAccess(schema::SchemaVersion schema_version,
+                                                      uint64_t bounds_checksum) const {
+  if (bounds_checksum != 0 &&
+      bounds_checksum !=
+          schema::ComputeBoundsChecksum(table_->table_id().value(), partition_, GetKeyRange())) {
+    return MakeTabletError(
+        proto::TabletError::REPLICA_NOT_FOUND,
+        absl::StrCat("tablet ", id_.value(),
+                     " has another table or other bounds than the request expects"));
+  }
   if (is_split()) return MakeSplitError();
   if (is_sealed() || context_.tablets.IsUnknownToCatalog(id_)) {
     return MakeTabletError(proto::TabletError::TABLET_DROPPED,

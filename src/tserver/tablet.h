@@ -59,7 +59,9 @@ class Tablet final : public replication::StateMachine, private storage::TabletSt
   bool UpdateDataBytes();
 
   // Returns the error for a read or a new write in `schema_version`, if it cannot be served.
-  std::optional<proto::TabletError> CheckAccess(schema::SchemaVersion schema_version) const;
+  // `bounds_checksum` is that of the request; see tserver.proto.
+  std::optional<proto::TabletError> CheckAccess(schema::SchemaVersion schema_version,
+                                                uint64_t bounds_checksum = 0) const;
   // Requires is_split().
   proto::TabletError MakeSplitError() const;
 

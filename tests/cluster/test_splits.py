@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
@@ -239,3 +240,35 @@ def test_large_tablet_is_split_unless_that_is_turned_off(start_cluster):
         fixed.alter(auto_split=True)
         wait_until(lambda: len(fixed.list_tablets()) >= 4)
         assert list_rows(fixed) == list_rows(growing) == rows
+
+
+def test_incremental_backup_ignores_a_base_whose_tablet_ids_were_reused(
+    start_cluster, archive, tmp_path
+):
+    cluster = start_cluster(master_count=1, tserver_count=1)
+    table = cluster.connect().create_table("rows", SIMPLE_SCHEMA, ["id"], replication_factor=1)
+    table.insert(ROWS)
+    cluster.stop()
+    for process in cluster.list_processes():
+        shutil.copytree(process.data_directory, tmp_path / process.name)
+    cluster.start()
+    split_at_ids(table, [300])
+    undone_ids = [each["tablet_id"] for each in table.list_tablets()]
+    client = cluster.connect()
+    plan_backup(client, archive)
+    create_backup(client, archive)
+    cluster.stop()
+    for process in cluster.list_processes():
+        shutil.rmtree(process.data_directory)
+        shutil.copytree(tmp_path / process.name, process.data_directory)
+    cluster.start()
+
+    client = cluster.connect()
+    table = client.open_table("rows")
+    split_at_ids(table, [700])
+    assert [each["tablet_id"] for each in table.list_tablets()] == undone_ids
+    table.update([{"id": key, "count": -1} for key in range(400, 600)], TIMEOUT)
+    plan_backup(client, archive)
+    backup = create_backup(client, archive)
+    assert backup.tables["rows"].base_number == 1
+    assert list_rows(restore_table(client, archive, table, backup.number)) == list_rows(table)

@@ -25,7 +25,7 @@ from nyala.dropped_ranges import is_dropped_range_error
 from nyala.errors import DEFAULT_TIMEOUT, Error, InvalidArgument, Unavailable
 from nyala.files.definitions import list_range_hash_buckets
 from nyala.files.exporting import write_parquet
-from nyala.scan import Scan, get_token_partition
+from nyala.scan import Scan, get_token_partition, replace_token_bounds
 
 DROP_POLL_INTERVAL = 0.2
 
@@ -56,7 +56,7 @@ def create_backup(
                 if part is not None and part.plan_id == backup.plan_id:
                     return part
         try:
-            base = base_tablets.get(tablet_id)
+            base = base_tablets.get((table.table_id, tablet_id))
             part = _write_part(client, archive, backup, name, tablet_id, base)
         except Unavailable:
             raise
@@ -82,8 +82,8 @@ def create_backup(
     return backup
 
 
-def _read_base_tablets(archive: Archive, backup: Backup) -> dict[int, BaseTablet]:
-    """Returns those whose rows have a checksum, by tablet ID. All tables have the same base."""
+def _read_base_tablets(archive: Archive, backup: Backup) -> dict[tuple[int, int], BaseTablet]:
+    """Returns those whose rows have a checksum, by table and tablet ID. Tables share one base."""
     table = next((each for each in backup.tables.values() if each.base_number), None)
     if table is None or table.base_number is None:
         return {}
@@ -92,7 +92,7 @@ def _read_base_tablets(archive: Archive, backup: Backup) -> dict[int, BaseTablet
     if manifest is None or manifest.plan_id != table.base_plan_id:
         raise Error(f"the base of backup {backup.number} was deleted; {RESTART_ADVICE}")
     return {
-        tablet_id: BaseTablet(part, token)
+        (planned_table.table_id, tablet_id): BaseTablet(part, token)
         for name, planned_table in (plan.tables if plan else {}).items()
         for tablet_id, part in manifest.tables[name].parts.items()
         if (token := planned_table.planned_tablets[tablet_id].checksum_token)
@@ -109,6 +109,9 @@ def _write_part(
 ) -> Part:
     table = backup.tables[table_name]
     plan = table.planned_tablets[tablet_id]
+    # After a restore of the masters' disks, another tablet may have the ID of the base.
+    if base is not None and not _has_same_bounds(base.checksum_token, plan.scan_token):
+        base = None
 
     def write_file(token: bytes, is_full: bool) -> Part:
         part = _write_file(client.open_scan_token(token), archive, backup.number, tablet_id)
@@ -160,6 +163,11 @@ def _write_part(
     part.row_count, part.row_checksum = checksum
     part.deletions = deletions
     return part
+
+
+def _has_same_bounds(token: bytes, other_token: bytes) -> bool:
+    # Both sides are encoded again, because an earlier release may have encoded `token`.
+    return replace_token_bounds(token, other_token) == replace_token_bounds(token, token)
 
 
 def _is_base_unchanged(client: Client, base: BaseTablet) -> bool:

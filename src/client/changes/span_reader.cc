@@ -289,6 +289,7 @@ void SpanReader::DispatchReads() {
     call.byte_count = std::max(span.page_bytes, GetMinPageBytes(options));
     call.is_catching_up = span.page_bytes == options.scan_page_bytes;
     call.read.set_tablet_id(span.tablet->id.value());
+    call.read.set_bounds_checksum(call.ComputeBoundsChecksum());
     *call.read.mutable_position() = span.position;
     call.read.set_start_key(span.bounds.primary_keys.lower);
     call.read.set_end_key(span.bounds.primary_keys.upper);

@@ -38,6 +38,7 @@ void ReadDispatcher::SendRequest(const RequestRef& request) {
     call.was_sent = true;
     proto::GetRequest::TabletRead& read = *message.add_reads();
     read.set_tablet_id(call.tablet->id.value());
+    read.set_bounds_checksum(call.ComputeBoundsChecksum());
     read.set_schema_version(call.schema_version);
     for (const std::string_view key : call.encoded_keys)
       read.add_encoded_keys(key.data(), key.size());

@@ -72,6 +72,7 @@ void ScanDispatcher::SendRequest(const RequestRef& request) {
   for (const TabletCallRef& call : request->calls) {
     proto::ScanRequest::TabletScan& scan = *message.add_scans();
     scan.set_tablet_id(call->tablet->id.value());
+    scan.set_bounds_checksum(call->ComputeBoundsChecksum());
     const auto& page_call = static_cast<const PageCall&>(*call);
     scan.set_start_key(page_call.start_key);
     if (!page_call.end_key.empty()) scan.set_end_key(page_call.end_key);

@@ -50,6 +50,12 @@ schema::TabletBounds ScanTablets::GetBounds(size_t index) const {
   return ranges_[slots_[index].range_index].locations->GetBounds(slots_[index].handle);
 }
 
+uint64_t ScanTablets::ComputeBoundsChecksum(size_t index, TableId table_id) const {
+  if (ranges_[slots_[index].range_index].locations->IsRoot(slots_[index].handle)) return 0;
+  const schema::TabletBounds bounds = GetBounds(index);
+  return schema::ComputeBoundsChecksum(table_id.value(), bounds.partition, bounds.primary_keys);
+}
+
 size_t ScanTablets::GetIndexByLeader(size_t rank) const {
   constexpr size_t kPrefetchDistance = 16;
   if (indexes_by_leader_.empty()) return rank;

@@ -31,6 +31,7 @@ class ScanTablets {
   TabletRef FindCurrentTablet(size_t index, std::string_view primary_key);
   TabletId GetTabletId(size_t index) const;
   schema::TabletBounds GetBounds(size_t index) const;
+  uint64_t ComputeBoundsChecksum(size_t index, TableId table_id) const;
 
   // Makes GetIndexByLeader() list the tablets of each leader together. Does nothing unless
   // ExceedsWindow().

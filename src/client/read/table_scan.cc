@@ -203,8 +203,12 @@ class TableScan : public PlannedScan,
     std::ranges::transform(pages, tablet_ids.begin(), [&](const auto& page) {
       return plan_.tablets.GetTabletId(GetPlanIndex(*page));
     });
-    for (const TabletId tablet_id : tablet_ids)
-      message.add_scans()->set_tablet_id(tablet_id.value());
+    for (size_t index = 0; index < pages.size(); ++index) {
+      proto::ScanRequest::TabletScan& scan = *message.add_scans();
+      scan.set_tablet_id(tablet_ids[index].value());
+      scan.set_bounds_checksum(
+          plan_.tablets.ComputeBoundsChecksum(GetPlanIndex(*pages[index]), plan_.table->id));
+    }
     ++bulk_request_count_;
     services_.bulk_sender.SendRequest<proto::ScanResponse>(
         leader, proto::METHOD_SCAN, rpc::Lane::kBackground, message,

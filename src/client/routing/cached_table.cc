@@ -445,13 +445,13 @@ void CachedTable::StartLookup() {
   stale_request.set_allow_stale(true);
   const bool may_ask_follower = MayAskFollower(lookup_waiters_.front().partition_key);
   auto on_done = [this, start_key, range_keys = std::move(range_keys),
-                  waiters = std::exchange(lookup_waiters_, {})](
+                  request_generation = generation_, waiters = std::exchange(lookup_waiters_, {})](
                      const absl::StatusOr<proto::GetLocationsResponse>& response) mutable {
     const absl::Status status = RecordMasterStatus(response.status());
     const uint64_t old_generation = generation_;
-    absl::StatusOr<LookupCoverage> coverage = status.ok()
-                                                  ? MergeLocations(start_key, range_keys, *response)
-                                                  : absl::StatusOr<LookupCoverage>(status);
+    absl::StatusOr<LookupCoverage> coverage =
+        status.ok() ? MergeLocations(start_key, range_keys, *response, request_generation)
+                    : absl::StatusOr<LookupCoverage>(status);
     FinishLookup(std::move(waiters), coverage, generation_ != old_generation);
   };
   context_.runtime().metrics.CountEvent("location_lookups_total");
@@ -531,7 +531,11 @@ void CachedTable::UpdateBucketLayout(const proto::GetLocationsResponse& response
 
 absl::StatusOr<LookupCoverage> CachedTable::MergeLocations(
     std::string_view start_key, const schema::KeyRange& range_keys,
-    const proto::GetLocationsResponse& response) {
+    const proto::GetLocationsResponse& response, std::optional<uint64_t> request_generation) {
+  // A split that the client has followed since its request may be later than the page.
+  const uint64_t first_certain_id = response.lists_all_splits() && generation_ == request_generation
+                                        ? UINT64_MAX
+                                        : response.first_certain_tablet_id();
   LookupCoverage coverage{.partition_keys = {.lower = std::string(start_key)},
                           .range_keys = range_keys};
   if (response.table_version() < location_version_) return coverage;
@@ -568,7 +572,8 @@ absl::StatusOr<LookupCoverage> CachedTable::MergeLocations(
   for (auto last = first; last != locations.end(); ++last) {
     if (last->lineage != nullptr && !last->lineage->key_end().empty()) continue;
     const size_t new_tablet_count = ranges[last->range_index]->ApplyPartition(
-        response, {std::exchange(first, last + 1), last + 1}, server_numbers, servers_);
+        response, {std::exchange(first, last + 1), last + 1}, first_certain_id, server_numbers,
+        servers_);
     generation_ += new_tablet_count;
     fetched_tablet_count_ += new_tablet_count;
   }

@@ -115,9 +115,11 @@ class CachedTable {
   bool IsRangeConfirmed(const Tablet& tablet) const;
 
   // Caches a page that starts at `start_key`, of the ranges that overlap `range_keys`.
-  absl::StatusOr<LookupCoverage> MergeLocations(std::string_view start_key,
-                                                const schema::KeyRange& range_keys,
-                                                const proto::GetLocationsResponse& response);
+  // `request_generation` is generation() at the time of the request.
+  absl::StatusOr<LookupCoverage> MergeLocations(
+      std::string_view start_key, const schema::KeyRange& range_keys,
+      const proto::GetLocationsResponse& response,
+      std::optional<uint64_t> request_generation = std::nullopt);
 
   // Rises whenever FindTablet() may give another result.
   uint64_t generation() const { return generation_; }

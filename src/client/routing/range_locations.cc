@@ -107,8 +107,8 @@ void RangeLocations::ApplySplit(Tablet& parent, const proto::TabletError& error,
 }
 
 // Whether a location with the cached root is a cached tablet, an ancestor or a descendant. Only a
-// recovery that has lost a split can make it none of those, or list an ancestor of a tablet from
-// before it.
+// recovery or a restore that has lost a split can make it none of those, or list an ancestor of a
+// tablet from before it.
 bool RangeLocations::IsOfCachedTree(const rpc::IndexedLocation& location,
                                     uint64_t first_certain_id) const {
   const TabletHandle handle =
@@ -143,6 +143,7 @@ void RangeLocations::ResetPartition(uint32_t bucket, TabletId root_id) {
 
 size_t RangeLocations::ApplyPartition(const proto::GetLocationsResponse& response,
                                       std::span<const rpc::IndexedLocation> locations,
+                                      uint64_t first_certain_id,
                                       std::span<const uint32_t> server_numbers,
                                       const ServerDirectory& servers) {
   const rpc::IndexedLocation& first = locations.front();
@@ -151,7 +152,7 @@ size_t RangeLocations::ApplyPartition(const proto::GetLocationsResponse& respons
                                                   : first.tablet_id);
   const bool is_new = locations_[bucket].tablet_id != root_id ||
                       !std::ranges::all_of(locations, [&](const rpc::IndexedLocation& location) {
-                        return IsOfCachedTree(location, response.first_certain_tablet_id());
+                        return IsOfCachedTree(location, first_certain_id);
                       });
   if (is_new) ResetPartition(bucket, root_id);
   if (first.lineage == nullptr) {

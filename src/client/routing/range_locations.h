@@ -81,6 +81,7 @@ class RangeLocations {
   void PrefetchLocation(TabletHandle handle) const { __builtin_prefetch(&GetLocation(handle)); }
   TabletId GetTabletId(TabletHandle handle) const { return GetLocation(handle).tablet_id; }
   uint32_t GetBucket(TabletHandle handle) const;
+  bool IsRoot(TabletHandle handle) const { return static_cast<uint32_t>(handle) < bucket_count_; }
   schema::TabletBounds GetBounds(TabletHandle handle) const;
   bool IsDropped(TabletHandle handle) const {
     return IsUnpacked(handle) && GetUnpacked(handle)->is_dropped;
@@ -92,10 +93,10 @@ class RangeLocations {
   uint32_t GetLeaderNumber(TabletHandle handle) const;
 
   // `locations` are all tablets of one partition, and `server_numbers` are those of
-  // `response.servers()`. Keeps the cached descendants of a listed tablet. Returns the number of
-  // new tablets.
+  // `response.servers()`. Keeps the cached descendants of a listed tablet, unless their IDs are
+  // below `first_certain_id`. Returns the number of new tablets.
   size_t ApplyPartition(const proto::GetLocationsResponse& response,
-                        std::span<const rpc::IndexedLocation> locations,
+                        std::span<const rpc::IndexedLocation> locations, uint64_t first_certain_id,
                         std::span<const uint32_t> server_numbers, const ServerDirectory& servers);
 
   // Replaces `parent`, which is not retired, by the children in `error`, a valid TABLET_SPLIT.

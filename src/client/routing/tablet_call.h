@@ -46,6 +46,11 @@ struct TabletCall {
     return server == follower && last_server == nullptr;
   }
 
+  uint64_t ComputeBoundsChecksum() const {
+    return schema::ComputeBoundsChecksum(table.description()->id.value(), tablet->bounds.partition,
+                                         tablet->bounds.primary_keys);
+  }
+
   // Such as `tablet 7 of table 't': 10.0.0.1:7100: connection refused`.
   std::string DescribeDelay() const;
   // For a read that has timed out with `is_data_lost`. Until then, an intact replica may take over.

@@ -83,6 +83,7 @@ void WriteDispatcher::SendRequest(const RequestRef& request) {
     const auto& batch = static_cast<const WriteBatch&>(*call);
     proto::WriteRequest::TabletWrite& write = *message.add_writes();
     write.set_tablet_id(batch.tablet->id.value());
+    write.set_bounds_checksum(batch.ComputeBoundsChecksum());
     write.set_sequence_number(batch.sequence_number);
     write.set_issue_timestamp(batch.issue_timestamp);
     write.set_schema_version(batch.schema_version);

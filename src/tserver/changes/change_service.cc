@@ -94,8 +94,9 @@ class ChangeCall : public TabletCall<proto::ReadChangesResponse> {
     return std::static_pointer_cast<ChangeCall>(shared_from_this());
   }
 
-  std::optional<proto::TabletError> CheckTablet(Tablet& tablet, Timestamp timestamp) {
-    if (auto error = tablet.CheckAccess(request_.schema_version())) return error;
+  std::optional<proto::TabletError> CheckTablet(Tablet& tablet, Timestamp timestamp,
+                                                uint64_t bounds_checksum) {
+    if (auto error = tablet.CheckAccess(request_.schema_version(), bounds_checksum)) return error;
     // A forced recovery leaves no mark below this level.
     if (context_.host->GetFeatureLevel() < kRelease06FeatureLevel) {
       return MakeTabletError(proto::TabletError::INVALID_REQUEST,
@@ -127,7 +128,7 @@ class ChangeCall : public TabletCall<proto::ReadChangesResponse> {
     TabletPage page;
     page.set_read_index(index);
     if (std::optional<proto::TabletError> error =
-            tablet != nullptr ? CheckTablet(*tablet, position.timestamp())
+            tablet != nullptr ? CheckTablet(*tablet, position.timestamp(), read.bounds_checksum())
                               : context_.tablets.MakeRoutingError(TabletId(read.tablet_id()))) {
       Result& result = StartResult();
       *result.add_pages() = std::move(page);

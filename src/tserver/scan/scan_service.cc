@@ -169,8 +169,8 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
                                context_.runtime.random.AddJitter(100ms));
   }
 
-  std::optional<proto::TabletError> CheckTablet(const Tablet& tablet) {
-    if (auto error = tablet.CheckAccess(request_.schema_version())) return error;
+  std::optional<proto::TabletError> CheckTablet(const Tablet& tablet, uint64_t bounds_checksum) {
+    if (auto error = tablet.CheckAccess(request_.schema_version(), bounds_checksum)) return error;
     if (shared_.prepared->BindSchema(tablet.table().schema())) return std::nullopt;
     return MakeTabletError(proto::TabletError::INVALID_REQUEST, "a scan names two tables' tablets");
   }
@@ -187,9 +187,11 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
   }
 
   void AddPage(int scan_index, Tablet* tablet) {
-    const TabletId tablet_id(request_.scans(scan_index).tablet_id());
-    std::optional<proto::TabletError> error =
-        tablet != nullptr ? CheckTablet(*tablet) : context_.tablets.MakeRoutingError(tablet_id);
+    const auto& scan = request_.scans(scan_index);
+    const TabletId tablet_id(scan.tablet_id());
+    std::optional<proto::TabletError> error = tablet != nullptr
+                                                  ? CheckTablet(*tablet, scan.bounds_checksum())
+                                                  : context_.tablets.MakeRoutingError(tablet_id);
     if (error) return AddError(scan_index, *std::move(error));
     absl::StatusOr<storage::TabletView> view = tablet->store().CreateScanView(request_.timestamp());
     if (const Timestamp change_start = shared_.prepared->change_start(); change_start != 0) {
@@ -205,7 +207,6 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
     tablet->RecordScan(request_.timestamp());
     pages_.push_back({scan_index, *std::move(view)});
     // A key that excludes none of the tablet's rows would only slow the scan of its memtable.
-    const auto& scan = request_.scans(scan_index);
     const schema::KeyRange& bounds = tablet->GetKeyRange();
     if (scan.start_key() > bounds.lower) pages_.back().start_key = scan.start_key();
     if (bounds.upper.empty() || scan.end_key() < bounds.upper)

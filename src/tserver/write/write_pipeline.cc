@@ -192,7 +192,8 @@ bool WritePipeline::ResolveWithoutExecuting(Write& write) {
     RefuseFirstWrite(MakeExpiredError(identity));
     return true;
   }
-  if (std::optional<proto::TabletError> error = tablet_.CheckAccess(write.schema_version)) {
+  if (std::optional<proto::TabletError> error =
+          tablet_.CheckAccess(write.schema_version, write.bounds_checksum)) {
     RefuseFirstWrite(*std::move(error));
     return true;
   }

@@ -38,6 +38,7 @@ struct WriteAttempt {
   std::string_view rows;          // Untrusted; lies in the attachment of `call`.
   uint64_t max_merged_bytes = 0;  // Its share of TabletServerOptions::max_merged_bytes.
   TaskAttempt task_attempt = {};
+  uint64_t bounds_checksum = 0;
 
   // Set by WritePipeline::ValidateRows(), for `schema_version`.
   bool is_validated = false;

@@ -95,7 +95,8 @@ void WriteService::HandleWrite(const proto::WriteRequest& request, rpc::ServerCa
             : kMaxWriteBytes;
     writes.push_back({TabletId(write.tablet_id()),
                       {call, static_cast<uint32_t>(writes.size()), write.schema_version(), identity,
-                       rows.ReadBytes(write.rows_size()), max_merged_bytes, task_attempt}});
+                       rows.ReadBytes(write.rows_size()), max_merged_bytes, task_attempt,
+                       write.bounds_checksum()}});
   }
   if (const std::optional<proto::TabletError> error = CheckRequest(request)) {
     return RefuseWrites(writes, *error);

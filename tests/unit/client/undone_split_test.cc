@@ -1,0 +1,97 @@
+// A running client knows a split that a restore of all disks has undone. The catalog then assigns
+// the children's IDs again.
+#include <map>
+#include <string>
+
+#include "absl/strings/str_cat.h"
+#include "unit/client/simulated_cluster_fixture.h"
+
+namespace nyala::client {
+namespace {
+
+constexpr int64_t kRowCount = 1000;
+constexpr int kServerCount = 3;
+
+// The parameter is the stale client's `scan_window_tablet_count`.
+class UndoneSplitTest : public SimulatedClusterFixture,
+                        public testing::WithParamInterface<uint32_t> {
+ protected:
+  UndoneSplitTest() : SimulatedClusterFixture(kServerCount) {}
+
+  // Returns a client that has cached the children of a split at 700.
+  TestClient& SplitAndRestoreDisks() {
+    world().RunFor(5s);
+    std::map<simulation::SimulatedNode*, simulation::DiskImage> images;
+    for (int index = 0; index < kServerCount; ++index) {
+      for (const char* role : {"master", "tserver"}) {
+        simulation::SimulatedNode& node = GetNode(absl::StrCat(role, index, ":7051"));
+        images[&node] = node.disk().SaveImage();
+      }
+    }
+    TestClient& stale_client = OpenOtherClient({.scan_window_tablet_count = GetParam()});
+    EXPECT_THAT(stale_client.SplitTablets({700}), IsOk());
+    EXPECT_EQ(stale_client.ScanSorted().value(), MakePairs(0, kRowCount, 1));
+    for (const auto& [node, image] : images) node->Crash(simulation::CrashKind::kKill);
+    for (const auto& [node, image] : images) node->disk().RestoreImage(image);
+    for (int index = 0; index < kServerCount; ++index) {
+      for (const char* role : {"master", "tserver"}) {
+        GetNode(absl::StrCat(role, index, ":7051")).Start();
+      }
+    }
+    world().RunFor(20s);
+    return stale_client;
+  }
+
+  void CreateFilledTable() { CreateTable(DefineHashTable(1), MakePairs(0, kRowCount, 1)); }
+
+  // Gives the IDs of the undone split to the tablets of another table, with the same key bounds.
+  TestClient& ReuseIdsInOtherTable() {
+    CreateFilledTable();
+    TableDefinition definition = DefineHashTable(1);
+    definition.name = "other";
+    EXPECT_THAT(client().CreateTable(definition), IsOk());
+    EXPECT_THAT(client().Write(Operation::kInsert, MakePairs(0, kRowCount, 7)), IsOk());
+    TestClient& stale_client = SplitAndRestoreDisks();
+    EXPECT_THAT(client().SplitTablets({700}), IsOk());
+    return stale_client;
+  }
+};
+
+TEST_P(UndoneSplitTest, ScanHasAllRowsAfterASplitAtAnotherKey) {
+  CreateFilledTable();
+  TestClient& stale_client = SplitAndRestoreDisks();
+  ASSERT_THAT(client().SplitTablets({300}), IsOk());
+  EXPECT_EQ(stale_client.ScanSorted().value(), MakePairs(0, kRowCount, 1));
+}
+
+TEST_P(UndoneSplitTest, WriteSucceedsAfterASplitAtAnotherKey) {
+  CreateFilledTable();
+  TestClient& stale_client = SplitAndRestoreDisks();
+  ASSERT_THAT(client().SplitTablets({300}), IsOk());
+  EXPECT_THAT(stale_client.Write(Operation::kIncrement, MakePairs(0, kRowCount, 1)), IsOk());
+  EXPECT_EQ(client().ScanSorted().value(), MakePairs(0, kRowCount, 2));
+}
+
+TEST_P(UndoneSplitTest, ClientReturnsToTheParent) {
+  CreateFilledTable();
+  EXPECT_EQ(SplitAndRestoreDisks().ScanSorted().value(), MakePairs(0, kRowCount, 1));
+}
+
+TEST_P(UndoneSplitTest, ScanReadsNoOtherTable) {
+  EXPECT_EQ(ReuseIdsInOtherTable().ScanSorted().value(), MakePairs(0, kRowCount, 1));
+}
+
+TEST_P(UndoneSplitTest, GetReadsNoOtherTable) {
+  EXPECT_EQ(ReuseIdsInOtherTable().GetAmount(500), 1);
+}
+
+TEST_P(UndoneSplitTest, WriteChangesNoOtherTable) {
+  EXPECT_THAT(ReuseIdsInOtherTable().Write(Operation::kUpsert, {{500, 2}}), IsOk());
+  EXPECT_EQ(client().GetAmount(500), 7);
+  EXPECT_EQ(OpenOtherClient().GetAmount(500), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(ScanWindows, UndoneSplitTest, testing::Values(1, 1000));
+
+}  // namespace
+}  // namespace nyala::client
