@@ -89,8 +89,9 @@ struct StorageOptions {
   uint64_t min_tier_bytes = 64 * kKiB;
   // History segments of this size are no longer merged; they only expire.
   uint64_t history_segment_bytes = 8 * kMiB;
-  // A tablet's segments may have this many bytes of other tablets' rows; see clip_policy.h.
-  uint64_t min_clipped_bytes = 16 * kMiB;
+  // A tablet's segments may have this many bytes of other tablets' rows; see clip_policy.h. A
+  // repair stores them once for each tablet.
+  uint64_t min_clipped_bytes = 64 * kKiB;
   // A compaction returns its worker thread to flushes after this much input.
   uint64_t compaction_step_bytes = 8 * kMiB;
   // A server lowers it to fit its memory limit.

@@ -59,7 +59,7 @@ uint64_t CountRows(TestTablet& tablet) {
 }
 
 TEST(TabletStoreTest, SmallChildMergesAwayTheRowsOfItsSiblings) {
-  TestServer server({.segment = {.block_row_count = 50}, .min_clipped_bytes = 64 * kKiB});
+  TestServer server({.segment = {.block_row_count = 50}});
   TestTablet& parent = server.AddTablet(MakeSchema());
   const Timestamp first_timestamp = WriteRows(server, parent, 0, 2000);
   WriteRows(server, parent, 0, 2000);
