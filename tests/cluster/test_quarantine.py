@@ -169,7 +169,7 @@ def test_clients_advise_recovery_if_only_a_quarantined_catalog_is_left(start_clu
 @pytest.mark.parametrize("destroy_majority", [wipe_two_masters, quarantine_all_masters])
 def test_master_group_is_rebuilt_after_an_outage(start_cluster, run_nyala, destroy_majority):
     cluster = start_cluster(tserver_count=3)
-    create_filled_table(cluster.connect())
+    create_filled_table(cluster.connect(), auto_split=False)
     refusal = run_nyala("master", "recover", "--yes", masters=cluster.masters, exit_code=1)
     assert "has its majority" in refusal.stderr
     kill_processes(cluster, cluster.list_processes())

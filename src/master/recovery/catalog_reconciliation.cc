@@ -5,6 +5,7 @@
 #include <span>
 
 #include "absl/strings/str_format.h"
+#include "absl/strings/str_join.h"
 #include "absl/time/time.h"
 #include "base/check.h"
 #include "master/catalog/standby_damage.h"
@@ -101,6 +102,7 @@ class Reconciler {
     snapshot.set_feature_level(std::max(snapshot.feature_level(), inventory_.feature_level));
     snapshot.set_recovery_timestamp(timestamp_);
     RecoverAccessPolicy();
+    SuspendAutomaticSplits();
     RecordUnknownTabletIds();
     NYALA_RETURN_IF_ERROR(SkipSchemaNumbers());
     return std::move(result_);
@@ -409,6 +411,20 @@ class Reconciler {
                    "but none expires until you set its rolling ranges again",
                    retention_ms == 0 ? "unlimited"
                                      : absl::FormatDuration(absl::Milliseconds(retention_ms))));
+  }
+
+  // The tablets do not store `auto_split` either, and a split cannot be undone.
+  void SuspendAutomaticSplits() {
+    std::vector<std::string> names;
+    for (proto::CatalogSnapshot::Table& table : *result_.snapshot.mutable_tables()) {
+      if (table.info().auto_split()) names.push_back(table.info().name());
+      table.mutable_info()->clear_auto_split();
+      if (table.has_operation()) table.mutable_operation()->mutable_target()->clear_auto_split();
+    }
+    if (names.empty()) return;
+    result_.findings.push_back(absl::StrCat(
+        "automatic splits are off until 'nyala table alter --auto-split'; the copy has them for '",
+        absl::StrJoin(names, "', '"), "'"));
   }
 
   // Only the end of a replication makes a standby writable. Otherwise its checkpoint in the copy

@@ -20,6 +20,16 @@ class ThreeServerRecoveryTest : public MasterRecoveryTest {
   ThreeServerRecoveryTest() : MasterRecoveryTest(3) {}
 };
 
+TEST_F(MasterRecoveryTest, AutomaticSplitsOfTheCopyAreOffUntilTheyAreSetAgain) {
+  CreateTable(DefineHashTable(2));
+  const DiskImage backup = BackUpMaster();
+  ASSERT_THAT(client().AlterTable({.auto_split = false}), IsOk());
+  EXPECT_THAT(RecoverFromBackup(backup), Contains(HasSubstr("the copy has them for 'events'")));
+  EXPECT_FALSE(OpenOtherClient().table().GetDescription()->auto_split);
+  ASSERT_THAT(client().AlterTable({.auto_split = true}), IsOk());
+  EXPECT_TRUE(OpenOtherClient().table().GetDescription()->auto_split);
+}
+
 TEST_F(MasterRecoveryTest, RetentionOfTheCopyDropsNothingUntilItIsSetAgain) {
   TableDefinition definition = DefineHashTable(2);
   definition.columns[0].type.kind = TypeKind::kTimestamp;
