@@ -68,6 +68,18 @@ void AppendTablet(const proto::GetLocationsResponse& response, const rpc::Indexe
   std::ranges::transform(location.voter_indexes, tablet.voter_addresses.begin(), get_address);
 }
 
+bool IsAutoSplitDifferent(const proto::AlterTableRequest& request, const proto::TableInfo& table) {
+  return request.has_auto_split() && request.auto_split() != table.auto_split();
+}
+
+absl::Status MakeAutoSplitError(const proto::TableInfo& table, const char* outcome) {
+  return absl::FailedPreconditionError(
+      absl::StrCat("table '", table.name(),
+                   "': the leader master runs a release before 0.6.0, which cannot change "
+                   "auto_split; ",
+                   outcome, "; upgrade the masters, and repeat the alteration"));
+}
+
 }  // namespace
 
 template <typename Element>
@@ -129,9 +141,16 @@ void CatalogClient::CreateTable(const TableDefinition& definition, MonotonicTime
   request->set_request_id(GenerateRequestId());
   masters_.Call<proto::CreateTableResponse>(
       proto::METHOD_CREATE_TABLE, *std::move(request), deadline,
-      [this, deadline, name = definition.name,
+      [this, deadline, name = definition.name, auto_split = definition.auto_split,
        on_done = std::move(on_done)](const auto& response) mutable {
         if (!response.ok()) return on_done(response.status());
+        // `auto_split` is the default, so a refusal would stop most creations during an upgrade.
+        if (auto_split && !response->table().auto_split()) {
+          context_.runtime().logger.LogWarning(
+              "Table '%s' has auto_split off, because a master before release 0.6.0 created it; "
+              "set it after the upgrade",
+              name);
+        }
         FinishOpening(response->table(), name, deadline, std::move(on_done));
       });
 }
@@ -167,10 +186,35 @@ void CatalogClient::AlterTable(CachedTable& table, const TableAlteration& altera
       MakeAlterTableRequest(*table.description(), alteration);
   if (!request.ok()) return on_done(AddTableName(*table.description(), request.status()));
   request->set_request_id(GenerateRequestId());
-  masters_.Call<proto::AlterTableResponse>(
-      proto::METHOD_ALTER_TABLE, *std::move(request), deadline,
-      [this, deadline, on_done = std::move(on_done)](const auto& response) mutable {
+  if (!request->has_auto_split() || context_.feature_level() >= kRelease06FeatureLevel) {
+    return SendAlteration(*std::move(request), deadline, std::move(on_done));
+  }
+  // A master of an earlier release would apply all changes but that of `auto_split`.
+  proto::GetTableRequest table_request;
+  table_request.set_table_id(request->table_id());
+  masters_.Call<proto::GetTableResponse>(
+      proto::METHOD_GET_TABLE, std::move(table_request), deadline,
+      [this, request = *std::move(request), deadline,
+       on_done = std::move(on_done)](const auto& response) mutable {
         if (!response.ok()) return on_done(response.status());
+        if (!response->has_feature_level() && IsAutoSplitDifferent(request, response->table())) {
+          return on_done(MakeAutoSplitError(response->table(), "the table is unchanged"));
+        }
+        SendAlteration(std::move(request), deadline, std::move(on_done));
+      });
+}
+
+void CatalogClient::SendAlteration(proto::AlterTableRequest request, MonotonicTime deadline,
+                                   StatusCallback on_done) {
+  masters_.Call<proto::AlterTableResponse>(
+      proto::METHOD_ALTER_TABLE, request, deadline,
+      [this, request, deadline, on_done = std::move(on_done)](const auto& response) mutable {
+        if (!response.ok()) return on_done(response.status());
+        // Such a master may have become the leader since the check in AlterTable().
+        if (context_.feature_level() < kRelease06FeatureLevel &&
+            IsAutoSplitDifferent(request, response->table())) {
+          return on_done(MakeAutoSplitError(response->table(), "any other changes were applied"));
+        }
         FinishOpening(response->table(), response->table().name(), deadline,
                       [on_done = std::move(on_done)](const auto& handle) mutable {
                         on_done(handle.status());

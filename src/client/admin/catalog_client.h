@@ -56,6 +56,8 @@ class CatalogClient {
 
   // Updates the context's level, and waits while a new cluster has none.
   void FetchFeatureLevel(MonotonicTime deadline, StatusCallback on_done);
+  void SendAlteration(proto::AlterTableRequest request, MonotonicTime deadline,
+                      StatusCallback on_done);
   // `remaining_work` is that of the last response.
   void PollPurge(proto::PurgeTableRequest request, std::string remaining_work,
                  MonotonicTime deadline, StatusCallback on_done);
