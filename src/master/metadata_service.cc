@@ -132,6 +132,7 @@ void MetadataService::HandleGetTable(proto::GetTableRequest request, rpc::Server
     proto::GetTableResponse response;
     *response.mutable_table() = table->info;
     response.set_feature_level(context_.catalog.feature_level());
+    response.set_child_tablet_count(table->children.lineages().size());
     return call->Respond(response);
   }
   const Fence fence{request.fence_timestamp(), request.is_timestamp_from_user()};
@@ -152,6 +153,7 @@ void MetadataService::HandleGetTable(proto::GetTableRequest request, rpc::Server
         proto::GetTableResponse response;
         *response.mutable_table() = table->info;
         response.set_feature_level(context_.catalog.feature_level());
+        response.set_child_tablet_count(table->children.lineages().size());
         return response;
       });
 }

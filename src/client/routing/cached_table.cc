@@ -27,6 +27,8 @@ constexpr Duration kStaleRequestDelay = 200ms;
 constexpr uint8_t kMaxUnlistedDepth = 3;
 constexpr int kRefreshesPerRollingInterval = 4;
 constexpr Duration kMaxRollingRefreshInterval = 1min;
+// Well below MasterOptions::split_parent_retention.
+constexpr Duration kSplitCheckInterval = 3min;
 
 // The first bytes of `key` and then its length, as a number. Keys whose prefixes differ are ordered
 // like their prefixes, and keys of at most kPrefixBytes are equal if their prefixes are.
@@ -87,6 +89,51 @@ void CachedTable::UpdateDescription(TableDescriptionRef description) {
     shared_description_->SetValue(description_);
   }
   ScheduleRollingRefresh();
+  if (!std::exchange(is_split_check_scheduled_, true)) {
+    TaskScheduler& scheduler = context_.scheduler();
+    scheduler.ScheduleTimer(scheduler.GetTime() + kSplitCheckInterval,
+                            [this] { CheckForSplits(); });
+  }
+}
+
+void CachedTable::ScheduleSplitCheck() {
+  TaskScheduler& scheduler = context_.scheduler();
+  scheduler.ScheduleTimer(
+      scheduler.GetTime() + context_.runtime().random.AddJitter(kSplitCheckInterval),
+      [this] { CheckForSplits(); });
+}
+
+// Once a parent is deleted, only a master can name its children, and all masters may be down by the
+// time of the next call.
+void CachedTable::CheckForSplits() {
+  const bool has_handle = shared_description_.use_count() > 1;
+  if (!has_handle || absl::IsNotFound(master_status_)) {
+    is_split_check_scheduled_ = false;
+    return;
+  }
+  masters_.CallAnyMaster<proto::GetTableResponse>(
+      proto::METHOD_GET_TABLE, MakeStaleRequest(),
+      context_.scheduler().ComputeDeadline(context_.options().attempt_timeout),
+      [this](const auto& response) {
+        if (!response.ok() || response->child_tablet_count() == 0) return ScheduleSplitCheck();
+        const SplitState state(response->table().version(), response->child_tablet_count());
+        if (state == refreshed_split_state_) return ScheduleSplitCheck();
+        for (const Entry& entry : entries_) entry.locations->MarkPartitionsStale();
+        RefreshStalePartitions(state);
+      });
+}
+
+void CachedTable::RefreshStalePartitions(SplitState state) {
+  for (const Entry& entry : entries_) {
+    const std::optional<uint32_t> bucket = entry.locations->TakeStaleBucket();
+    if (!bucket) continue;
+    return LookUpTablets(schema::MakePartition(*bucket, entry.locations->range()).lower,
+                         [this, state](const auto& coverage) {
+                           coverage.ok() ? RefreshStalePartitions(state) : ScheduleSplitCheck();
+                         });
+  }
+  refreshed_split_state_ = state;
+  ScheduleSplitCheck();
 }
 
 void CachedTable::ScheduleRollingRefresh() {

@@ -144,6 +144,9 @@ class CachedTable {
     ResultCallback<LookupCoverage> on_done;
   };
 
+  // The table's version, and GetTableResponse.child_tablet_count.
+  using SplitState = std::pair<uint64_t, uint64_t>;
+
   bool IsPartitionListed(std::string_view partition_key) const;
   bool IsPartitionUsable(std::string_view partition_key) const;
   schema::KeyRange ChooseRangeKeys(std::string_view partition_key) const;
@@ -161,6 +164,9 @@ class CachedTable {
   void AskTabletServers(uint64_t first_index, uint32_t asked_count);
   void HandleStaleResponse(const proto::GetTableResponse& response);
   void FinishDescriptionWait(const absl::Status& status);
+  void ScheduleSplitCheck();
+  void CheckForSplits();
+  void RefreshStalePartitions(SplitState state);
   void ScheduleRollingRefresh();
   void RefreshRollingRanges();
   void LookUpFutureRanges();
@@ -194,6 +200,8 @@ class CachedTable {
   std::optional<CallbackGuard> description_wait_guard_;  // Set while there are such waiters.
   TableDescriptionRef outdated_description_;             // Likewise.
   bool is_rolling_refresh_scheduled_ = false;
+  bool is_split_check_scheduled_ = false;
+  SplitState refreshed_split_state_;  // Every cached partition was looked up in it, or later.
   std::vector<LookupWaiter> lookup_waiters_;
   bool is_looking_up_ = false;
   RetryState lookup_retry_;  // Counts lookups that left their key unresolved.

@@ -148,6 +148,7 @@ size_t RangeLocations::ApplyPartition(const proto::GetLocationsResponse& respons
                                       const ServerDirectory& servers) {
   const rpc::IndexedLocation& first = locations.front();
   const uint32_t bucket = first.bucket;
+  if (!is_bucket_stale_.empty()) is_bucket_stale_[bucket] = false;
   const TabletId root_id(first.lineage != nullptr ? first.lineage->root_tablet_id()
                                                   : first.tablet_id);
   const bool is_new = locations_[bucket].tablet_id != root_id ||
@@ -227,6 +228,23 @@ void RangeLocations::RemoveUnpacked(uint32_t index) {
     GetLocation(tablets_[index]->handle).unpacked_index = index;
   }
   tablets_.pop_back();
+}
+
+void RangeLocations::MarkPartitionsStale() {
+  is_bucket_stale_.resize(bucket_count_);
+  for (uint32_t bucket = 0; bucket < bucket_count_; ++bucket) {
+    is_bucket_stale_[bucket] = IsPartitionListed(bucket);
+  }
+}
+
+std::optional<uint32_t> RangeLocations::TakeStaleBucket() {
+  for (uint32_t bucket = 0; bucket < is_bucket_stale_.size(); ++bucket) {
+    if (!is_bucket_stale_[bucket]) continue;
+    is_bucket_stale_[bucket] = false;
+    return bucket;
+  }
+  is_bucket_stale_.clear();
+  return std::nullopt;
 }
 
 void RangeLocations::PackIdleTablets() {

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -102,6 +103,10 @@ class RangeLocations {
   // Replaces `parent`, which is not retired, by the children in `error`, a valid TABLET_SPLIT.
   void ApplySplit(Tablet& parent, const proto::TabletError& error, ServerDirectory& servers);
 
+  // Each listed partition is stale until ApplyPartition() gets it, or TakeStaleBucket() returns it.
+  void MarkPartitionsStale();
+  std::optional<uint32_t> TakeStaleBucket();
+
   // Frees the Tablet objects that nothing else refers to.
   void PackIdleTablets();
 
@@ -166,6 +171,7 @@ class RangeLocations {
   // By bucket, the current tablets of each partition whose root is split, by their lower bounds.
   absl::flat_hash_map<uint32_t, absl::btree_map<std::string, TabletHandle>> split_partitions_;
   std::vector<TabletRef> tablets_;
+  std::vector<bool> is_bucket_stale_;  // Empty if none is.
   uint64_t generation_ = 0;
   bool is_dropped_ = false;
 };

@@ -82,6 +82,21 @@ TEST_F(SplitTest, StaleClientsFindAllDescendantsWithoutAMaster) {
   EXPECT_EQ(bulk_scanner.ScanSorted().value(), MakePairs(0, kRowCount, 2));
 }
 
+TEST_F(SplitTest, IdleClientNeedsNoMasterAfterTheParentsWereDeleted) {
+  CreateFilledTable(60);  // More than a page of locations.
+  TestClient& idle_client = OpenOtherClient();
+  for (const int64_t step : {200, 70}) {
+    ASSERT_THAT(client().SplitTablets(ListIds(step)), IsOk());
+    world().RunFor(kParentDeletionDelay);
+  }
+  const int64_t lookup_count = idle_client.GetCounter("location_lookups_total");
+  world().RunFor(5min);
+  EXPECT_EQ(idle_client.GetCounter("location_lookups_total"), lookup_count);
+  CrashMasters();
+  ASSERT_THAT(idle_client.Write(Operation::kIncrement, MakePairs(0, kRowCount, 1)), IsOk());
+  EXPECT_EQ(idle_client.ScanSorted().value(), MakePairs(0, kRowCount, 2));
+}
+
 TEST_F(SplitTest, PipelinedWritesApplyOnceAndInOrder) {
   CreateFilledTable();
   TestClient& administrator = OpenOtherClient();
