@@ -10,9 +10,14 @@ rebuilt the log, or restored an overwritten file as a spare, so a directory that
 ends without the space of its sync marker. A repair that erases the evidence first creates `log/unconfirmed-end`, which a confirmed boot removes.
 After a rebuild, the damaged log has the evidence, and counts until a boot is confirmed.
 
-**Cost.** A destroyed spare cannot be told from a destroyed last file, so such an export exits with 1 although it is complete.
+**The first fix was incomplete.** A second tester zeroed the last batches, cut the file to its header, and started the server on a truncated file.
+Now only a sync marker confirms the end, or the copy of the previous one, which a kill in the sync of a small batch leaves. A file without batches must
+look like a spare. A boot that ended without a marker counts until a later one is confirmed, which needs no write at the start.
 
-**Tests.** `WalEndDamageTest`, `LogRebuildTest.ConfirmedBootRemovesTheMarkOfAnUnconfirmedEnd` and `test_log_file_that_is_missing_before_a_spare_is_reported`.
+**Cost.** A destroyed spare cannot be told from a destroyed last file, nor a power loss from overwritten batches, so such an export exits with 1 although it
+is complete. A last file that has lost all batches but not its header leaves no trace after a start, or if it is cut to its header and only recycled spares follow.
+
+**Tests.** `WalEndDamageTest`, `LogRebuildTest.StartDoesNotConfirmTheEndOfATruncatedLog`, `LogRebuildTest.ConfirmedBootRemovesTheMarkOfAnUnconfirmedEnd` and `test_log_file_that_is_missing_before_a_spare_is_reported`.
 
 ## Not fixed: a lagging or rolled-back replica
 

@@ -25,7 +25,8 @@ struct SurveyedFile {
   LogFile identity;  // Without batches, its start offset is zero.
   uint64_t file_bytes = 0;
   bool has_valid_header = false;
-  bool has_earlier_use = false;  // The header is damaged, and the batches predate the recycling.
+  bool has_earlier_use = false;    // The header is damaged, and the batches predate the recycling.
+  bool starts_with_batch = false;  // Of any use of the file.
   bool is_start_unreadable = false;
   bool is_remainder_unreadable = false;  // Any block but the first.
   uint64_t end_position = 0;  // After the last batch, according to the next file. Or zero.
@@ -52,6 +53,10 @@ absl::StatusOr<SurveyedFile> SurveyFile(FileScanner& scanner, uint64_t sequence,
   SurveyedFile file{{sequence}, scanner.file_bytes(), salt.ok()};
   file.is_start_unreadable = scanner.HasUnreadableBlock(0, kFileHeaderBytes + kBatchHeaderBytes);
   file.is_remainder_unreadable = scanner.HasUnreadableBlock(kDeviceBlockBytes, UINT64_MAX);
+  NYALA_ASSIGN_OR_RETURN(const auto start, scanner.ReadRange(kFileHeaderBytes, kBatchHeaderBytes));
+  file.starts_with_batch =
+      start.size() == kBatchHeaderBytes &&
+      DecodeBatchHeader(start, LoadFixed<BatchHeader>(start.data()).salt, kFileHeaderBytes);
   NYALA_ASSIGN_OR_RETURN(const auto first, salt.ok() ? FindFirstHeader(scanner, *salt)
                                                      : scanner.FindHeader(kFileHeaderBytes, {}));
   if (!first) return file;
@@ -87,8 +92,12 @@ bool IsNextFileDestroyed(const std::vector<SurveyedFile>& files, uint64_t last_s
   const auto next = std::ranges::find_if(
       files, [&](const SurveyedFile& file) { return file.identity.sequence > last_sequence; });
   if (next == files.end() || next->is_used()) return false;
-  return next->identity.sequence != last_sequence + 1 ||
-         (!next->has_valid_header && next->file_bytes != kFileHeaderBytes);
+  // A spare is either new, or recycled with the batches of its earlier use. A new one is created
+  // only once the log has continued in the file before it.
+  const auto is_new = [](const SurveyedFile& file) { return file.file_bytes == kFileHeaderBytes; };
+  const bool is_recycled = next->has_valid_header && next->starts_with_batch;
+  return next->identity.sequence != last_sequence + 1 || !(is_new(*next) || is_recycled) ||
+         std::any_of(next + 1, files.end(), is_new);
 }
 
 // A part of a file that starts with a batch, and holds no other valid batch header.
@@ -136,6 +145,17 @@ absl::StatusOr<std::optional<FileScanner::FoundHeader>> FindSyncMarker(FileScann
     return std::nullopt;
   }
   return marker;
+}
+
+// Whether the second copy of the marker that the batch at `batch_position` has replaced is still
+// after its `end_position`. So the server stopped before it wrote that batch's own marker.
+absl::StatusOr<bool> HasCopyOfPreviousMarker(FileScanner& scanner, uint64_t salt,
+                                             uint64_t batch_position, uint64_t end_position) {
+  NYALA_ASSIGN_OR_RETURN(const auto bytes, scanner.ReadRange(end_position, kDeviceBlockBytes));
+  for (size_t index = 0; index < bytes.size(); ++index) {
+    if (DecodeBatchHeader(bytes.substr(index), salt, batch_position)) return true;
+  }
+  return false;
 }
 
 // Empty unless a sync marker with an annotation is at `end_position`.
@@ -287,6 +307,7 @@ class LogSalvager {
     }
     result_.end_offset = file.identity.start_offset;
     uint64_t position = kFileHeaderBytes;
+    uint64_t last_batch_position = position;
     while (true) {
       NYALA_ASSIGN_OR_RETURN(const auto region, ReadRegion(scanner, file, position));
       if (!region) break;
@@ -298,6 +319,7 @@ class LogSalvager {
       if (region->is_valid) {
         retained_sequence_ = LoadFixed<BatchHeader>(region->bytes.data()).retained_sequence;
       }
+      last_batch_position = position;
       position += region->bytes.size();
       result_.end_offset += region->bytes.size();
     }
@@ -307,9 +329,12 @@ class LogSalvager {
     const bool has_read_error = !has_marker && scanner.HasUnreadableBlock(position, UINT64_MAX);
     NYALA_ASSIGN_OR_RETURN(const auto copy, FindSyncMarker(scanner, file.identity.salt, position));
     result_.is_end_unreadable = has_read_error && !copy;
-    // A power loss can leave the copy of an overwritten marker. A sync allocates the marker's
-    // space.
-    result_.is_end_unconfirmed = has_read_error || bytes.size() < kBatchHeaderBytes;
+    NYALA_ASSIGN_OR_RETURN(
+        const bool was_syncing,
+        HasCopyOfPreviousMarker(scanner, file.identity.salt, last_batch_position, position));
+    // A power loss can leave the copy of a marker that an unreadable batch has replaced.
+    result_.is_end_unconfirmed = has_read_error || !(copy || was_syncing);
+    if (result_.is_end_unconfirmed) result_.unmarked_end_offsets.push_back(result_.end_offset);
     // A read error that has passed since the survey may have given `file` an earlier salt.
     result_.unreadable_block_count +=
         std::max<size_t>(scanner.CountUnreadableBlocks(), file.is_start_unreadable ? 1 : 0);

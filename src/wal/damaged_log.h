@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "runtime/runtime.h"
@@ -35,6 +36,9 @@ struct SalvageResult {
   bool is_end_unreadable = false;  // An unreadable block may hold batches after `end_offset`.
   // The files show damage after `end_offset`, which may have destroyed batches without a trace.
   bool is_end_unconfirmed = false;
+  // The end offsets of the files whose last batch may have had a successor, since no marker
+  // follows.
+  std::vector<LogOffset> unmarked_end_offsets;
   std::string annotation;  // Of the batch that ends at `end_offset`, or empty.
 };
 

@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.parquet
 import pytest
 
-from nyala.files.replica_export import RECOVERY_GAP
+from nyala.files.replica_export import RECOVERY_GAP, list_replicas
 from nyala.local.cluster import LocalCluster, LocalClusterOptions
 from support.damage import overwrite_bytes, quarantine_data_directory
 from support.load import wait_until
@@ -39,6 +39,7 @@ class Source:
     defaults: dict
     payloads: dict[int, bytes]
     logged_payloads: list[bytes]  # Of the last writes, which have the IDs from 1000.
+    later_no_op_count: int  # Each restart after those writes has logged one.
 
 
 def find_stored_bytes(directory, pattern, contents):
@@ -87,6 +88,17 @@ def source(tmp_path_factory):
                 wait_until(functools.partial(write_large_row, contents))
             table.upsert([make_row(b"")])
 
+        def kill_between_syncs():
+            """A kill in a sync can leave the log's end unknown. Returns the retry count."""
+            cluster.kill(process.name)
+            retry_count = 0
+            while list_replicas(process.data_directory)["problems"]:
+                cluster.restart(process.name)
+                typed.scan().count_rows()
+                cluster.kill(process.name)
+                retry_count += 1
+            return retry_count
+
         defaults = {field.name: values[1] for field, values in VALUES_BY_FIELD.items()}
         typed = create_table("typed", ALL_TYPES_SCHEMA, defaults=defaults)
         rows = generate_all_types_rows(random, 400)
@@ -113,7 +125,7 @@ def source(tmp_path_factory):
             flush_table(table, lambda contents: {"id": -1, "blob": contents})
         typed_rows, defaults = typed.scan().to_arrow(), typed.description.defaults
 
-        cluster.kill(process.name)
+        kill_between_syncs()
         shutil.copytree(process.data_directory / "current", root / "lagging" / "current")
         cluster.restart(process.name)
         table.delete([{"id": 31}])
@@ -122,9 +134,15 @@ def source(tmp_path_factory):
         for index, contents in enumerate(logged_payloads, 1000):
             table.insert([{"id": index, "blob": contents}])
             payloads[index] = contents
-        cluster.kill(process.name)
+        later_no_op_count = kill_between_syncs()
     yield Source(
-        process.data_directory, root / "lagging", typed_rows, defaults, payloads, logged_payloads
+        process.data_directory,
+        root / "lagging",
+        typed_rows,
+        defaults,
+        payloads,
+        logged_payloads,
+        later_no_op_count,
     )
     shutil.rmtree(root)
 
@@ -278,7 +296,7 @@ def test_export_ends_at_a_lost_log_entry(source, copy_directory, export_replica)
     for path, offset in find_stored_bytes(directory, "current/log/*", source.logged_payloads[1]):
         overwrite_bytes(path, offset, bytes(PAYLOAD_BYTES // 2))
     output, path = export_replica(directory, "blob", exit_code=1)
-    assert "The log had 2 later entries" in output
+    assert f"The log had {2 + source.later_no_op_count} later entries" in output
     assert read_payloads(path) == omit_keys(source.payloads, 1001, 1002)
 
     export_replica(directory, "blob", "--include-stale", exit_code=1)

@@ -150,6 +150,7 @@ class GapTolerantReplay {
     }
     std::erase_if(replicas_, [&](const auto& entry) { return !IsUsable(entry.second); });
     log_.files = files;
+    log_.files.is_end_unconfirmed |= HasUnconfirmedTruncation(files);
     log_.is_damage_known = has_summary_after_gap_ || !(has_gap_ || files.lacks_oldest_file);
     return std::move(log_);
   }
@@ -173,6 +174,18 @@ class GapTolerantReplay {
            std::ranges::all_of(tail.replicas, [&](const auto& entry) {
              return voting_states_.contains(entry.first);
            });
+  }
+
+  // Whether a start has continued the log where batches may be missing, and no witnesses have
+  // confirmed that boot or a later one.
+  bool HasUnconfirmedTruncation(const wal::SalvageResult& files) const {
+    if (!server_.identity) return false;
+    const auto& boots = server_.identity->earlier_boots();
+    const int confirmed_count = static_cast<int>(server_.identity->confirmed_boot_count());
+    for (int index = std::max(confirmed_count, 1) - 1; index < boots.size(); ++index) {
+      if (std::ranges::count(files.unmarked_end_offsets, boots[index].offset()) > 0) return true;
+    }
+    return false;
   }
 
   bool IsUsable(const RecoveredReplica& replica) const {

@@ -1,6 +1,7 @@
 // Lost log records cost only the replicas that they belong to.
 #include <gtest/gtest.h>
 
+#include "replication/log/damaged_logs.h"
 #include "replication/log/log_record.h"
 #include "unit/replication/scenario_steps.h"
 #include "wal/damaged_log.h"
@@ -255,6 +256,17 @@ TEST_F(LogRebuildTest, SummaryDirectlyAfterTheDamageIsUsed) {
   node_.Start();
   EXPECT_EQ(cluster_.GetCounter("log_rebuilds_total"), 1);
   EXPECT_EQ(cluster_.GetHost(1).GetServerId(), server_id_);
+}
+
+TEST_F(LogRebuildTest, StartDoesNotConfirmTheEndOfATruncatedLog) {
+  AppendLargeCommand();
+  for (const size_t server : {0, 1, 2, 3, 4}) cluster_.GetNode(server).Crash(CrashKind::kKill);
+  DiskImage image = node_.disk().SaveImage();
+  image.files.at(kFirstLogPath).resize(FindLargeCommand());
+  node_.disk().RestoreImage(image);
+  node_.Start();
+  cluster_.world().RunFor(2s);
+  EXPECT_TRUE(SalvageAllLogs(node_.disk(), "/data/current").value().files.is_end_unconfirmed);
 }
 
 TEST_F(LogRebuildTest, ConfirmedBootRemovesTheMarkOfAnUnconfirmedEnd) {

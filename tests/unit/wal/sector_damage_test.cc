@@ -404,10 +404,13 @@ TEST_F(WalEndDamageTest, UnreadableBlockWithoutRecordsHidesNoBatch) {
 
 TEST_F(WalEndDamageTest, DestroyedLastFileLeavesTheEndUnconfirmedAfterARepair) {
   EXPECT_FALSE(SalvageFiles().is_end_unconfirmed);
-  std::vector<DiskImage> images(3, image_);
+  std::vector<DiskImage> images(5, image_);
   images[0].files.erase(paths_[1]);
   images[1].files.at(paths_[1]).clear();
   std::ranges::fill(images[2].files.at(paths_[1]), '\0');
+  images[3].files.at(paths_[1]).resize(kFileHeaderBytes);
+  images[4].files.at(paths_[1]).replace(kFileHeaderBytes, std::string::npos, 16 * kKiB, '\0');
+  images[4].files.erase(paths_[2]);
   for (size_t index = 0; index < images.size(); ++index) {
     SCOPED_TRACE(testing::Message() << "image " << index);
     RestoreImage(images[index]);
@@ -415,6 +418,28 @@ TEST_F(WalEndDamageTest, DestroyedLastFileLeavesTheEndUnconfirmedAfterARepair) {
     ASSERT_EQ(RepairLog(checked_.node().runtime(), "/data/wal"), absl::OkStatus());
     EXPECT_TRUE(SalvageFiles().is_end_unconfirmed);
   }
+}
+
+TEST_F(WalEndDamageTest, OverwrittenLastBatchesLeaveTheEndUnconfirmed) {
+  std::string& contents = image_.files.at(paths_[1]);
+  std::fill(contents.begin() + static_cast<ptrdiff_t>(end_position_ - kDeviceBlockBytes),
+            contents.end(), '\0');
+  RestoreImage(image_);
+  EXPECT_TRUE(SalvageFiles().is_end_unconfirmed);
+}
+
+TEST(WalSectorDamageTest, KillInTheSyncOfASmallBatchLeavesTheEndConfirmed) {
+  CheckedLog checked(1, 1 * kMiB);
+  ASSERT_EQ(checked.Open(), absl::OkStatus());
+  AppendBatches(checked, 20, 300);  // The next batch needs no more space.
+  checked.world().RunFor(1s);
+  checked.node().CrashBeforeFileOperation(2, CrashKind::kKill);  // The write precedes the sync.
+  AppendBatches(checked, 1, 300);
+  checked.node().Start();
+  const auto result = SalvageLog(checked.node().disk(), "/data/wal",
+                                 [](RecordLocation, std::string_view) { return absl::OkStatus(); });
+  ASSERT_GT(result.value().end_offset, checked.confirmed_offset());
+  EXPECT_FALSE(result->is_end_unconfirmed);
 }
 
 TEST_F(WalEndDamageTest, FileThatIsTruncatedBetweenBatchesLeavesTheEndUnconfirmed) {
