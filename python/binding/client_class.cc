@@ -38,6 +38,7 @@ nb::dict ExportClusterStatus(const ClusterStatus& status) {
     tserver["live"] = server.is_live;
     tserver["replica_count"] = server.replica_count;
     tserver["omitted_replica_count"] = server.omitted_replica_count;
+    tserver["stop_blocked_reason"] = server.stop_blocked_reason;
     tserver["leader_count"] = server.leader_count;
     tserver["mode"] = kServerModeNames.at(static_cast<size_t>(server.mode));
     tserver["location"] = server.location;

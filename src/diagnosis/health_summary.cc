@@ -11,6 +11,7 @@
 #include "absl/strings/str_replace.h"
 #include "absl/time/time.h"
 #include "base/units.h"
+#include "diagnosis/witness_survey.h"
 #include "rpc/degradation.h"
 
 namespace nyala::diagnosis {
@@ -207,39 +208,10 @@ void AssessLinks(const proto::GetClusterStatusResponse& cluster, HealthSummary& 
   }
 }
 
-// One more failure can take the quorum of a server that has a lost witness, or fewer than the
-// cluster offers. It notices both only later, so they are derived from the list of servers.
 void AssessWitnesses(const proto::GetClusterStatusResponse& cluster, HealthSummary& summary) {
-  constexpr int kSufficientWitnessCount = 4;
-  // In a large cluster, a server knows only a sample of the others.
-  constexpr size_t kMaxExpectedServerCount = 16;
-  std::set<uint64_t> current_ids;
-  std::vector<const proto::ServerStatus*> live_servers;
-  for (const proto::ServerAddress& master : cluster.masters()) {
-    current_ids.insert(master.server_id());
-  }
-  for (const proto::ServerStatus& master : cluster.master_statuses()) {
-    if (master.is_live() && current_ids.contains(master.server().server_id())) {
-      live_servers.push_back(&master);
-    }
-  }
-  for (const proto::ServerStatus& server : cluster.tservers()) {
-    if (!server.is_lost() && !IsRetired(server)) current_ids.insert(server.server().server_id());
-    if (server.is_live()) live_servers.push_back(&server);
-  }
-  if (live_servers.size() < 2) return;
-  const size_t expected_server_count = std::min(live_servers.size(), kMaxExpectedServerCount);
-  for (const proto::ServerStatus* server : live_servers) {
-    if (!server->info().has_witnesses() || !server->info().missing_witnesses().empty()) continue;
-    const proto::WitnessStatus& witnesses = server->info().witnesses();
-    const bool has_lost_witness = std::ranges::any_of(
-        witnesses.server_ids(), [&](uint64_t id) { return !current_ids.contains(id); });
-    const bool lacks_candidates = witnesses.server_ids_size() < kSufficientWitnessCount &&
-                                  witnesses.known_server_count() < expected_server_count;
-    if (witnesses.is_changing() || has_lost_witness || lacks_candidates) {
-      summary.AddFinding(kChangingWitnesses, absl::StrCat("server ", server->server().address(),
-                                                          " is changing its witnesses"));
-    }
+  for (const std::string& address : WitnessSurvey(cluster).ListChangingServers()) {
+    summary.AddFinding(kChangingWitnesses,
+                       absl::StrCat("server ", address, " is changing its witnesses"));
   }
 }
 

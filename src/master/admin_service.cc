@@ -1,8 +1,11 @@
 #include "master/admin_service.h"
 
+#include <algorithm>
 #include <functional>
+#include <optional>
 
 #include "absl/strings/str_format.h"
+#include "diagnosis/witness_survey.h"
 #include "master/ddl/standby_tables.h"
 #include "master/status/master_monitor.h"
 #include "rpc/degradation.h"
@@ -21,6 +24,53 @@ uint32_t CountOmittedReplicas(const Catalog& catalog, const ServerView& server) 
     });
   }
   return replica_count;
+}
+
+// Names a tablet that lacks a majority without `server_id`, because another voter is unavailable
+// too.
+std::string DescribeDependentTablet(const MasterContext& context, ServerId server_id) {
+  const auto is_unavailable = [&](ServerId other_id) {
+    const ServerView* other = context.view.FindServer(other_id);
+    return other == nullptr || !other->IsLive() || other->mode == proto::SERVER_MODE_MAINTENANCE;
+  };
+  const ServerLoad& load = context.catalog.load().GetServerLoad(server_id);
+  if (std::ranges::none_of(load.shared_tablet_counts,
+                           [&](const auto& peer) { return is_unavailable(peer.first); })) {
+    return {};
+  }
+  for (const TabletId tablet_id : load.tablet_ids) {
+    const Tablet* tablet = context.catalog.tablets().Find(tablet_id);
+    if (tablet == nullptr || tablet->configuration.FindMember(server_id) == nullptr) continue;
+    size_t voter_count = 0;
+    size_t remaining_count = 0;
+    ServerId unavailable_id;
+    for (const Member& member : tablet->configuration.members) {
+      if (member.role == Role::kLearner || member.role == Role::kIncoming) continue;
+      ++voter_count;
+      if (member.id.server_id == server_id) continue;
+      if (is_unavailable(member.id.server_id)) {
+        unavailable_id = member.id.server_id;
+      } else {
+        ++remaining_count;
+      }
+    }
+    if (!unavailable_id || remaining_count >= GetMajority(voter_count)) continue;
+    return absl::StrFormat(
+        "tablet %d needs it for a majority, while %s is down or in maintenance mode",
+        tablet_id.value(), context.GetTabletServerAddress(unavailable_id).address());
+  }
+  return {};
+}
+
+void AddStopBlockedReasons(const MasterContext& context, proto::GetClusterStatusResponse& cluster) {
+  std::optional<diagnosis::WitnessSurvey> survey;
+  for (proto::ServerStatus& server : *cluster.mutable_tservers()) {
+    if (!server.is_live() || server.mode() == proto::SERVER_MODE_NORMAL) continue;
+    if (!survey) survey.emplace(cluster);
+    std::string reason = DescribeDependentTablet(context, ServerId(server.server().server_id()));
+    server.set_stop_blocked_reason(reason.empty() ? survey->DescribeDependentServer(server)
+                                                  : reason);
+  }
 }
 
 }  // namespace
@@ -107,6 +157,7 @@ proto::GetClusterStatusResponse AdminService::DescribeCluster() const {
   for (const auto& [master_id, status] : context_.master_statuses) {
     *response.add_master_statuses() = status;
   }
+  AddStopBlockedReasons(context_, response);
   DescribeStandbyTables(context_, response);
   response.set_master_group_problem(DescribeMasterGroupProblem(context_));
   response.set_feature_level(context_.catalog.feature_level());

@@ -138,10 +138,12 @@ absl::StatusOr<bool> MasterMembership::RemoveMaster(const std::string& address) 
     NYALA_RETURN_IF_ERROR(ReplaceMember(ServerId(master.server_id()), {}, {}));
     return false;
   }
-  // The servers that have it as a witness must replace it before it may be stopped.
+  // The servers that have it as a witness must replace it before it may be stopped. The delay
+  // covers those whose lists this master lacks.
   constexpr Duration kWitnessHandoverDelay = 5s;
   return HaveServersHeardOf(configuration.index) &&
-         context_.view.running_time() - observed_time_ >= kWitnessHandoverDelay;
+         context_.view.running_time() - observed_time_ >= kWitnessHandoverDelay &&
+         !IsRemovedMasterAWitness(context_);
 }
 
 // Tablet servers learn of new masters from the heartbeat responses of the old ones.

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "absl/strings/str_format.h"
-#include "replication/witness/witness_quorum.h"
+#include "base/witness_quorum.h"
 
 namespace nyala::master {
 namespace {
@@ -76,7 +76,7 @@ absl::Status CheckWitnessQuorums(const MasterContext& context, ServerId removed_
     if (entry == members.end() || std::ranges::count(witness_ids, removed_id) == 0) continue;
     const ClusterMember& member = entry->second;
     if (member.is_live) continue;
-    std::vector<replication::WitnessState> states;
+    std::vector<WitnessState> states;
     for (const ServerId witness_id : witness_ids) {
       const bool is_banned = context.catalog.lost_server_ids().contains(witness_id);
       const bool is_master = !IsTabletServer(context, witness_id);
@@ -86,8 +86,7 @@ absl::Status CheckWitnessQuorums(const MasterContext& context, ServerId removed_
                         .is_declared_lost = !remains && !is_master,
                         .is_banned = is_banned});
     }
-    if (replication::GetWitnessedOffset(states) != 0 &&
-        replication::HasConfirmationQuorum(states)) {
+    if (GetWitnessedOffset(states) != 0 && HasConfirmationQuorum(states)) {
       continue;
     }
     return absl::FailedPreconditionError(absl::StrFormat(
@@ -97,6 +96,24 @@ absl::Status CheckWitnessQuorums(const MasterContext& context, ServerId removed_
         member.is_master ? "master remove" : "cluster recover"));
   }
   return absl::OkStatus();
+}
+
+bool IsRemovedMasterAWitness(const MasterContext& context) {
+  const std::map<ServerId, ClusterMember> members = ListClusterMembers(context);
+  const auto is_removed = [&](uint64_t id) {
+    return !members.contains(ServerId(id)) && !IsTabletServer(context, ServerId(id));
+  };
+  const auto is_live = [](const auto& entry) { return entry.second.is_live; };
+  // A server keeps its last witnesses rather than have none.
+  if (std::ranges::count_if(members, is_live) < 2) return false;
+  return std::ranges::any_of(members, [&](const auto& entry) {
+    const proto::WitnessStatus& witnesses = entry.second.info->witnesses();
+    // With `is_changing`, a listed one is silent, so nothing depends on its process.
+    return is_live(entry) &&
+           (std::ranges::any_of(witnesses.server_ids(), is_removed)
+                ? !witnesses.is_changing()
+                : std::ranges::any_of(witnesses.previous_server_ids(), is_removed));
+  });
 }
 
 }  // namespace nyala::master

@@ -15,4 +15,7 @@ proto::WitnessLists ListChangedWitnessLists(const MasterContext& context);
 // its witnesses. A master that is down itself can always be removed.
 absl::Status CheckWitnessQuorums(const MasterContext& context, ServerId removed_id);
 
+// Whether a live server has yet to replace a removed master that still answers it as a witness.
+bool IsRemovedMasterAWitness(const MasterContext& context);
+
 }  // namespace nyala::master

@@ -41,10 +41,10 @@ def _has_mode(client: Client, address: str, mode: str) -> bool:
 def _set_mode_and_wait(
     client: Client, address: str, mode: str, count_name: str, wait_seconds: float
 ) -> str:
-    """Sets the server's `mode`, and waits until its `count_name` is 0. Returns its last address.
+    """Sets the server's `mode`, and waits until its `count_name` is 0 and no quorum needs it.
 
-    The server is identified by its ID, since it may restart on another address meanwhile. The
-    progress goes to standard error.
+    Returns its last address. The server is identified by its ID, since it may restart on another
+    address meanwhile. The progress goes to standard error.
     """
     servers = _list_servers(client, address)
     client.set_server_mode(address, mode)
@@ -62,14 +62,17 @@ def _set_mode_and_wait(
             if server in servers or server["address"] == address
         ]
         count = sum(server[count_name] for server in servers)
-        if count == 0:
+        reason = "; ".join(filter(None, (server["stop_blocked_reason"] for server in servers)))
+        if count == 0 and not reason:
             return address
         if all(server["mode"] == "normal" for server in servers):
             raise click.ClickException(f"{address} was returned to normal mode meanwhile")
         if all(server["mode"] != mode for server in servers):
             raise click.ClickException(f"the mode of {address} was changed meanwhile")
         message = f"{address} still has {count} {noun}"
-        if status["repair_blocked_reason"]:
+        if count == 0:
+            message = f"{address} cannot be stopped yet: {reason}"
+        elif status["repair_blocked_reason"]:
             message += f": {status['repair_blocked_reason']}"
         now = time.monotonic()
         if now - start_time >= wait_seconds:

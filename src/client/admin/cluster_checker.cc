@@ -346,7 +346,8 @@ ClusterStatus ConvertClusterStatus(const proto::GetClusterStatusResponse& respon
                                .free_bytes = tserver.disk().free_bytes(),
                                .disk_level = static_cast<DiskLevel>(tserver.disk().level()),
                                .degradation = rpc::DescribeDegradation(tserver.degradation()),
-                               .omitted_replica_count = tserver.omitted_replica_count()});
+                               .omitted_replica_count = tserver.omitted_replica_count(),
+                               .stop_blocked_reason = tserver.stop_blocked_reason()});
   }
   return status;
 }

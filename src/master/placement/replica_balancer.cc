@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "absl/container/flat_hash_set.h"
+#include "master/placement/failure_domains.h"
 #include "master/placement/placement.h"
 
 namespace nyala::master {
@@ -39,8 +40,10 @@ ReplicaBalancer::ReplicaBalancer(const Catalog& catalog, const ClusterView& view
       next_batch_time_(view.running_time() + options.replica_balance_delay) {}
 
 void ReplicaBalancer::NoteChanges(const ClusterChanges& changes) {
-  needs_round_ = needs_round_ || changes.has_server_changed || changes.has_space_changed ||
-                 changes.has_placement_changed;
+  if (changes.has_server_changed || changes.has_space_changed || changes.has_placement_changed) {
+    needs_round_ = true;
+    concentrated_count_.reset();
+  }
   if (changes.has_server_changed) {
     next_batch_time_ = view_.running_time() + options_.replica_balance_delay;
   }
@@ -70,7 +73,11 @@ std::vector<Replacement> ReplicaBalancer::PlanMoves() {
 }
 
 size_t ReplicaBalancer::EstimateUnplannedMoveCount() const {
-  if (!is_rebalancing_ || (IsIdle() && pending_.empty() && !view_.HasLearners())) return 0;
+  if (IsIdle() && pending_.empty() && !view_.HasLearners()) return 0;
+  if (!is_rebalancing_) {
+    if (!concentrated_count_) concentrated_count_ = CountConcentratedTablets(catalog_, view_);
+    return *concentrated_count_;
+  }
   std::map<std::string_view, std::vector<int32_t>> counts_by_location;
   std::vector<int32_t> all_counts;
   for (const auto& [server_id, server] : view_.servers()) {

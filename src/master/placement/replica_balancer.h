@@ -33,7 +33,8 @@ class ReplicaBalancer {
   }
 
   // Moves are planned a few at a time. This estimates how many will follow them. It is positive
-  // from the first move until a round finds none while none is running.
+  // from the first move until a round finds none while none is running. Before the first
+  // move, it counts the tablets whose majority must leave one host or location.
   size_t EstimateUnplannedMoveCount() const;
 
  private:
@@ -54,6 +55,7 @@ class ReplicaBalancer {
   std::optional<ImbalanceSurvey> survey_;
   std::optional<TabletSampler> sampler_;
   Duration next_batch_time_;
+  mutable std::optional<size_t> concentrated_count_;  // Caches CountConcentratedTablets().
 };
 
 }  // namespace nyala::master

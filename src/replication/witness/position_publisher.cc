@@ -7,7 +7,7 @@
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
 #include "base/host_name.h"
-#include "replication/witness/witness_selection.h"
+#include "base/witness_selection.h"
 
 namespace nyala::replication {
 namespace {
@@ -332,6 +332,7 @@ void PositionPublisher::CallWitness(ServerId witness_id, Link& link) {
           link->answered_check = std::max(link->answered_check, check);
           link->last_answer_time = now;
           link->failure_start_time.reset();
+          link->site = {reply->message.location(), reply->message.machine_id()};
           RecordClock(*link, reply->message);
           // kMaxOpenCallCount may have held back the position that completes the change.
           if (IsChangingWitnesses() && link->sent_offset <= configuration_ticket_)
@@ -431,6 +432,7 @@ void PositionPublisher::UpdateWitnessedOffset() {
       std::max(passed_check_, std::min(requested_check_, GetQuorumValue(&Link::answered_check)));
   if (IsChangingWitnesses() && IsWitnessed(configuration_ticket_)) {
     proto::WitnessConfiguration completed = configuration();
+    replaced_members_ = completed.previous_members();
     completed.clear_previous_members();
     StoreConfiguration(std::move(completed));
   }

@@ -9,16 +9,24 @@
 #include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
 #include "absl/container/inlined_vector.h"
+#include "base/witness_quorum.h"
 #include "proto/witness.pb.h"
 #include "replication/witness/history_checker.h"
 #include "replication/witness/suspension_detector.h"
-#include "replication/witness/witness_quorum.h"
 
 namespace nyala::replication {
 
 class PositionPublisher {
  public:
   using MemberList = google::protobuf::RepeatedPtrField<proto::WitnessConfiguration::Member>;
+
+  // Where a witness runs.
+  struct Site {
+    std::string location;
+    std::string machine_id;
+
+    friend bool operator==(const Site&, const Site&) = default;
+  };
 
   struct Callbacks {
     Task on_progress;  // HasConfirmation() or IsWitnessed() may have changed.
@@ -84,6 +92,17 @@ class PositionPublisher {
     return !IsChangingWitnesses() && log_.IsSynced(configuration_ticket_);
   }
 
+  // The other list that a start from this disk would need. Empty if IsChangeComplete().
+  MemberList ListPreviousWitnesses() const {
+    if (IsChangingWitnesses()) return configuration().previous_members();
+    return IsChangeComplete() ? MemberList() : replaced_members_;
+  }
+
+  // From the witness's last answer.
+  const std::optional<Site>& GetSite(ServerId witness_id) const {
+    return links_.at(witness_id)->site;
+  }
+
   // See BootValidator::SetDrainingServers().
   void SetDrainingServers(std::vector<ServerId> server_ids, std::vector<ServerId> drained_ids) {
     draining_server_ids_ = std::move(server_ids);
@@ -116,6 +135,7 @@ class PositionPublisher {
     std::optional<MonotonicTime> failure_start_time;
     std::optional<Duration> clock_offset;  // Of the last answer, if it counts; see ClockEstimator.
     std::string machine_id;
+    std::optional<Site> site;
     bool is_replaced = false;
     bool has_new_successor = false;  // Unlike a server that has moved, it proves a lost disk.
     bool has_diverged = false;
@@ -165,6 +185,7 @@ class PositionPublisher {
   std::vector<ServerId> draining_server_ids_;
   std::vector<ServerId> drained_server_ids_;
   wal::LogOffset configuration_ticket_ = 0;
+  MemberList replaced_members_;  // By the last completed change.
   uint64_t requested_check_ = 0;
   uint64_t passed_check_ = 0;
   bool has_reported_lost_quorum_ = false;

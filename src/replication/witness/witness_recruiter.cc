@@ -47,6 +47,11 @@ proto::WitnessStatus WitnessRecruiter::GetStatus() const {
   proto::WitnessStatus status;
   status.set_is_changing(!publisher_.IsChangeComplete() && !is_change_optional_);
   status.set_known_server_count(known_server_count_);
+  status.set_location(environment_.options.location);
+  status.set_spans_kernels(environment_.hybrid_clock.estimator().spans_kernels());
+  for (const auto& member : publisher_.ListPreviousWitnesses()) {
+    status.add_previous_server_ids(member.server_id());
+  }
   for (const auto& member : server_state_.witness_configuration().members()) {
     const ServerId server_id(member.server_id());
     status.add_server_ids(server_id.value());
@@ -56,6 +61,23 @@ proto::WitnessStatus WitnessRecruiter::GetStatus() const {
     }
   }
   return status;
+}
+
+bool WitnessRecruiter::HasMovedWitness() const {
+  return std::ranges::any_of(
+      server_state_.witness_configuration().members(), [&](const auto& member) {
+        const ServerId server_id(member.server_id());
+        const std::optional<PositionPublisher::Site>& site = publisher_.GetSite(server_id);
+        const auto probed = probed_sites_.find(server_id);
+        return site && (probed == probed_sites_.end() || probed->second != *site);
+      });
+}
+
+void WitnessRecruiter::RecordSites(const std::vector<WitnessCandidate>& responders) {
+  probed_sites_.clear();
+  for (const WitnessCandidate& responder : responders) {
+    probed_sites_[responder.server_id] = {responder.location, responder.machine_id};
+  }
 }
 
 void WitnessRecruiter::CheckWitnesses() {
@@ -89,15 +111,18 @@ Duration WitnessRecruiter::GetProbeInterval() const {
   }
   const bool has_new_address = HasNewAddress();
   // Only a new or returning machine or location could improve such witnesses.
-  if (same_role_count == kMaxWitnessCount)
+  if (same_role_count == kMaxWitnessCount) {
+    if (HasMovedWitness()) return kCheckInterval;
     return has_new_address || silent_candidate_count_ > 0 ? 10s : 10min;
+  }
   if (has_new_address) return {};
   if (retry_delay_ && *retry_delay_ < (live_count == 0 ? kUrgentCheckInterval : kCheckInterval)) {
     return *retry_delay_;
   }
   if (live_count == 0) return kUrgentCheckInterval;
-  return live_count < kMaxWitnessCount || same_role_count < server_state_.peer_ids().size() ? 1s
-                                                                                            : 10s;
+  const bool may_improve = live_count < kMaxWitnessCount ||
+                           same_role_count < server_state_.peer_ids().size() || HasMovedWitness();
+  return may_improve ? 1s : 10s;
 }
 
 std::vector<std::string> WitnessRecruiter::ListPeerAddresses() const {
@@ -160,6 +185,11 @@ void WitnessRecruiter::ProbeCandidates() {
     }
   }
   probed_address_count_ = server_state_.addresses().size();
+  std::set<std::string_view> distinct_addresses;
+  for (const auto& [server_id, address] : server_state_.addresses()) {
+    distinct_addresses.insert(address);
+  }
+  distinct_address_count_ = distinct_addresses.size();
   if (open_probe_count_ == 0) FinishProbes();
 }
 
@@ -185,9 +215,10 @@ bool WitnessRecruiter::IsSilentRemovedMaster(
 
 void WitnessRecruiter::FinishProbes() {
   last_probe_time_ = environment_.GetTime();
-  known_server_count_ = probed_address_count_ - silent_candidate_count_;
+  known_server_count_ = distinct_address_count_ - silent_candidate_count_;
   ScheduleProbeRetry();
   std::vector<WitnessCandidate> candidates = std::exchange(candidates_, {});
+  RecordSites(candidates);
   const std::string& machine_id = environment_.options.machine_id;
   ClockEstimator& estimator = environment_.hybrid_clock.estimator();
   absl::btree_set<ServerId> responder_ids;

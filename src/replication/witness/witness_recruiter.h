@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
+#include "base/witness_selection.h"
 #include "proto/health.pb.h"
 #include "replication/witness/position_publisher.h"
-#include "replication/witness/witness_selection.h"
 
 namespace nyala::replication {
 
@@ -34,6 +34,8 @@ class WitnessRecruiter {
 
  private:
   bool HasNewAddress() const { return server_state_.addresses().size() != probed_address_count_; }
+  bool HasMovedWitness() const;
+  void RecordSites(const std::vector<WitnessCandidate>& responders);
   void CheckWitnesses();
   Duration GetProbeInterval() const;
   std::vector<std::string> ListPeerAddresses() const;
@@ -51,12 +53,14 @@ class WitnessRecruiter {
   Timer check_timer_;
   uint64_t sample_seed_;
   std::vector<WitnessCandidate> candidates_;  // Those that have answered the open probes.
+  absl::btree_map<ServerId, PositionPublisher::Site> probed_sites_;  // At the last probes.
   size_t open_probe_count_ = 0;
   size_t silent_candidate_count_ = 0;   // In the last probes.
   bool has_joining_candidate_ = false;  // Likewise.
   std::optional<MonotonicTime> last_probe_time_;
   std::optional<Duration> retry_delay_;  // Set while a candidate is joining the cluster.
   size_t probed_address_count_ = 0;      // The number of known addresses at the last probes.
+  size_t distinct_address_count_ = 0;    // Among those. A former ID shares its successor's.
   size_t known_server_count_ = 0;        // See WitnessStatus.known_server_count.
   // The witnesses before and after the last change each tolerate one more failure.
   bool is_change_optional_ = false;

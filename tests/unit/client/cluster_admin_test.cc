@@ -127,7 +127,12 @@ TEST_F(ClusterCheckTest, IgnoresATableThatIsDroppedDuringTheCheck) {
   const ClusterHealth health = check.Await(world());
   EXPECT_EQ(health.tablet_count, 10);
   EXPECT_EQ(health.under_replicated_count, 0);
-  EXPECT_TRUE(health.is_healthy);
+  // The paused server is still a witness. Once it is replaced, the check passes.
+  for (const HealthFinding& finding : health.findings) {
+    EXPECT_THAT(finding.kind, testing::AnyOf("unreachable_server", "changing_witnesses"));
+  }
+  world().RunFor(10s);
+  EXPECT_TRUE(client().CheckCluster().is_healthy);
 }
 
 TEST_F(ClusterCheckTest, NamesTheSurvivorOfAnUnavailableTablet) {

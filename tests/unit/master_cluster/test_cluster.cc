@@ -38,6 +38,8 @@ TestServer& TestCluster::AddMaster() {
     MasterOptions options = options_;
     options.host.data_directory = "/data";
     options.host.observer = this;
+    if (!server.location.empty()) options.host.location = server.location;
+    if (!server.machine_id.empty()) options.host.machine_id = server.machine_id;
     options.listen_address = server.GetAddress();
     options.master_addresses = master_addresses;
     server.master = nullptr;
@@ -54,6 +56,8 @@ TestServer& TestCluster::AddTabletServer() {
   const auto start = [this, &server] {
     tserver::TabletServerOptions options = tserver_options_;
     options.host.data_directory = "/data";
+    if (!server.location.empty()) options.location = server.location;
+    if (!server.machine_id.empty()) options.host.machine_id = server.machine_id;
     options.listen_address = server.GetAddress();
     options.master_addresses = master_addresses;
     server.tserver =

@@ -21,7 +21,10 @@ struct TestServer {
   simulation::SimulatedNode& node;
   Master* master = nullptr;  // Valid while the node runs, like `tserver`.
   tserver::TabletServer* tserver = nullptr;
-  int port = 1;  // Takes effect with the next start.
+  // These take effect with the next start.
+  int port = 1;
+  std::string location;
+  std::string machine_id;
 };
 
 class TestCluster final : private replication::HostObserver {

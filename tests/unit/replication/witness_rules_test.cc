@@ -4,11 +4,11 @@
 
 #include <vector>
 
+#include "base/witness_quorum.h"
+#include "base/witness_selection.h"
 #include "raft/straggler_tracker.h"
 #include "replication/proto_conversion.h"
-#include "replication/witness/witness_quorum.h"
 #include "replication/witness/witness_record.h"
-#include "replication/witness/witness_selection.h"
 
 namespace nyala::replication {
 namespace {

@@ -1,4 +1,4 @@
-#include "replication/witness/witness_selection.h"
+#include "base/witness_selection.h"
 
 #include <algorithm>
 #include <map>
@@ -9,7 +9,7 @@
 
 #include "base/host_name.h"
 
-namespace nyala::replication {
+namespace nyala {
 namespace {
 
 // Three witnesses confirm a boot without any one of them. So a server keeps three for this long,
@@ -127,4 +127,4 @@ std::vector<WitnessCandidate> SelectWitnesses(const WitnessCandidate& self,
   return WitnessSelector(self, std::move(candidates), peer_addresses).SelectWitnesses();
 }
 
-}  // namespace nyala::replication
+}  // namespace nyala

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <span>
 
-namespace nyala::replication {
+namespace nyala {
 
 struct WitnessState {
   uint64_t answered_offset = 0;  // The highest offset of this boot that the witness has synced.
@@ -22,4 +22,4 @@ uint64_t GetWitnessedOffset(std::span<const WitnessState> witnesses);
 // Whether more than half of `witnesses` have synced this boot. False if there are none.
 bool HasConfirmationQuorum(std::span<const WitnessState> witnesses);
 
-}  // namespace nyala::replication
+}  // namespace nyala

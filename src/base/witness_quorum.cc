@@ -1,4 +1,4 @@
-#include "replication/witness/witness_quorum.h"
+#include "base/witness_quorum.h"
 
 #include <algorithm>
 #include <functional>
@@ -6,7 +6,7 @@
 
 #include "absl/container/inlined_vector.h"
 
-namespace nyala::replication {
+namespace nyala {
 namespace {
 
 using OffsetList = absl::InlinedVector<uint64_t, 8>;
@@ -63,4 +63,4 @@ bool HasConfirmationQuorum(std::span<const WitnessState> witnesses) {
   return (has_majority ? pair_offsets.back() : pair_offsets.front()) != 0;
 }
 
-}  // namespace nyala::replication
+}  // namespace nyala

@@ -7,7 +7,7 @@
 #include "base/ids.h"
 #include "base/units.h"
 
-namespace nyala::replication {
+namespace nyala {
 
 inline constexpr size_t kMaxWitnessCount = 5;
 // A witness that has failed to answer for this long is replaced, if another server can take over.
@@ -32,4 +32,4 @@ std::vector<WitnessCandidate> SelectWitnesses(const WitnessCandidate& self,
                                               std::vector<WitnessCandidate> candidates,
                                               const std::vector<std::string>& peer_addresses);
 
-}  // namespace nyala::replication
+}  // namespace nyala
