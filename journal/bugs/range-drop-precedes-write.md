@@ -43,8 +43,7 @@ both go on. Once `DropConfirmer` has observed every tablet of the table, a catal
 
 **Cost.** Snapshots from the time between the two commands cannot be repeated over the dropped range. It needs feature level 4.
 
-**Other tables** keep the margins. Waiting for their tablets would let one dead unreplicated tablet stop the snapshots of every
-rolling table. A drop is thus ordered after a write to another table by the clocks, as a delete of a row is.
+**Other tables** at first kept only the margins; see [the later fix](range-drop-precedes-write-to-other-table.md).
 
 **Test.** `ReplicatedRangeDropTest.DropFollowsAnEarlierWriteToIsolatedServersWithAWrongEstimate`.
 

@@ -362,11 +362,10 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
         if (!dropped.is_provisional || !may_precede_drop) continue;
         if (!is_refreshed_) return RefreshDescription();
         return Finish(AddTableName(
-            *plan_.table,
-            absl::FailedPreconditionError(absl::StrCat(
-                "a range that the scan at timestamp ", oldest_timestamp,
-                " may need was dropped while the masters did not reach all tablets of the table; "
-                "scan without a timestamp, or exclude the range with a filter"))));
+            *plan_.table, absl::FailedPreconditionError(absl::StrCat(
+                              "a range that the scan at timestamp ", oldest_timestamp,
+                              " may need was dropped while the masters did not reach all tablets; "
+                              "scan without a timestamp, or exclude the range with a filter"))));
       }
       return Finish(
           AddTableName(*plan_.table, absl::FailedPreconditionError(absl::StrCat(

@@ -55,8 +55,24 @@ bool ClockSynchronizer::HasUnobservedMajority(const Configuration& configuration
   });
 }
 
+// One server's clock cannot raise its estimate of the time; see ClockEstimator. So the failure of a
+// single server with unreplicated tablets makes no other table's drop provisional.
+bool ClockSynchronizer::MayHaveUnobservedClockJump() const {
+  const auto may_run_unobserved = [&](const auto& entry) {
+    const ServerView& server = entry.second;
+    return IsUnobserved(server.id) &&
+           (server.mode != proto::SERVER_MODE_DRAINING ||
+            context_.catalog.load().GetServerLoad(server.id).member_count != 0);
+  };
+  return std::ranges::count_if(context_.view.servers(), may_run_unobserved) >= 2 &&
+         HasUnobservedTablet([&](TabletId /*tablet_id*/, const Configuration& configuration) {
+           return HasUnobservedMajority(configuration);
+         });
+}
+
 // Without a live leader, a tablet may have other members than the catalog lists.
 bool ClockSynchronizer::HasObservedTablets(std::span<const TabletId> tablet_ids) const {
+  if (MayHaveUnobservedClockJump()) return false;
   return std::ranges::all_of(tablet_ids, [&](TabletId tablet_id) {
     const Configuration& configuration = context_.catalog.tablets().Find(tablet_id)->configuration;
     if (context_.view.FindLiveLeader(tablet_id)) return !HasUnobservedMajority(configuration);
@@ -73,8 +89,8 @@ bool RangeSealer::RunStep(const Table& table) {
   sealer_.reset();
   if (!synchronizer_.RunStep(table)) return false;
 
-  const bool has_unobserved_majority =
-      HasUnobservedTablet([&](TabletId /*tablet_id*/, const Configuration& configuration) {
+  const bool has_unobserved_majority = synchronizer_.HasUnobservedTablet(
+      [&](TabletId /*tablet_id*/, const Configuration& configuration) {
         return synchronizer_.HasUnobservedMajority(configuration);
       });
   // Without a live leader, a tablet may have other members than the catalog lists.
@@ -82,7 +98,7 @@ bool RangeSealer::RunStep(const Table& table) {
     return !context_.view.FindLiveLeader(tablet_id);
   };
   if (now - seal_time_ < kMaxClockLead &&
-      (has_unobserved_majority || HasUnobservedTablet(lacks_leader))) {
+      (has_unobserved_majority || synchronizer_.HasUnobservedTablet(lacks_leader))) {
     return false;
   }
   // A scan at a future timestamp may have moved that majority's clocks ahead.
@@ -92,11 +108,11 @@ bool RangeSealer::RunStep(const Table& table) {
   return true;
 }
 
-bool RangeSealer::HasUnobservedTablet(
+bool ClockSynchronizer::HasUnobservedTablet(
     absl::FunctionRef<bool(TabletId, const Configuration&)> predicate) const {
   const Catalog& catalog = context_.catalog;
   for (const auto& [server_id, server] : context_.view.servers()) {
-    if (!synchronizer_.IsUnobserved(server_id)) continue;
+    if (!IsUnobserved(server_id)) continue;
     for (const TabletId tablet_id : catalog.load().GetServerLoad(server_id).tablet_ids) {
       const Tablet* tablet = catalog.tablets().Find(tablet_id);
       if (tablet != nullptr && predicate(tablet_id, tablet->configuration)) return true;

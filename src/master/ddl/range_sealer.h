@@ -24,10 +24,14 @@ class ClockSynchronizer final : public StageTask {
   bool IsUnobserved(ServerId server_id) const;
   // Such servers may be cut off only from the masters, and commit writes that no other receives.
   bool HasUnobservedMajority(const Configuration& configuration) const;
-  // Whether the clocks observed so far have passed every write that preceded the first call.
+  // Whether a tablet of any table with a member on an unobserved server satisfies `predicate`.
+  bool HasUnobservedTablet(absl::FunctionRef<bool(TabletId, const Configuration&)> predicate) const;
+  // Whether the clocks observed so far have passed every write to `tablet_ids` that preceded the
+  // first call, and no other tablet can have timestamps far ahead of them.
   bool HasObservedTablets(std::span<const TabletId> tablet_ids) const;
 
  private:
+  bool MayHaveUnobservedClockJump() const;
   void ExchangeTimestamps(ServerId server_id, Timestamp timestamp);
 
   MasterContext& context_;
@@ -41,7 +45,8 @@ class ClockSynchronizer final : public StageTask {
 // drop's timestamp thus exceeds that of each earlier write to any other tablet, so that a scan at
 // such a timestamp fails, instead of omitting the dropped rows. A follower's clock has passed the
 // entries that it has received, so no tablet needs a leader for this. If a kept tablet stays
-// unobserved, the drop is provisional until DropConfirmer has observed it.
+// unobserved, or any tablet whose servers may have a wrong time, the drop is provisional until
+// DropConfirmer has observed it.
 class RangeSealer final : public StageTask {
  public:
   RangeSealer(MasterContext& context, std::unique_ptr<TabletAlterer> sealer)
@@ -53,9 +58,6 @@ class RangeSealer final : public StageTask {
   }
 
  private:
-  // Whether a tablet of any table with a member on an unobserved server satisfies `predicate`.
-  bool HasUnobservedTablet(absl::FunctionRef<bool(TabletId, const Configuration&)> predicate) const;
-
   MasterContext& context_;
   std::unique_ptr<TabletAlterer> sealer_;  // Null once it has finished.
   ClockSynchronizer synchronizer_;

@@ -130,6 +130,42 @@ TEST_F(ReplicatedRangeDropTest, DropFollowsAnEarlierWriteToIsolatedServersWithAW
   EXPECT_THAT(client().ScanSorted(scan), IsOk());
 }
 
+TEST_F(ReplicatedRangeDropTest, DropFollowsAnEarlierWriteToAnotherTableWithAWrongEstimate) {
+  TableDefinition definition = DefineRangeTable();
+  definition.hash_columns.clear();
+  definition.hash_bucket_count = 0;
+  CreateTable(definition, {{0, 1}});
+  // Both tables then have one tablet, on servers of their own.
+  ASSERT_THAT(client().AlterTable({.drop_ranges = {MakeRange(100, 200)}}), IsOk());
+  TestClient& writer = AddClient();
+  definition.name = "other";
+  definition.range_bounds = MakeRange(0, 100);
+  definition.range_splits.clear();
+  ASSERT_THAT(writer.CreateTable(definition), IsOk());
+  ASSERT_THAT(writer.Write(Operation::kInsert, {{0, 1}}), IsOk());
+  std::vector<std::string> fast_names = {writer.name()};
+  const TabletLocation other_tablet = writer.ListTablets().at(0);
+  for (const std::string& address : other_tablet.voter_addresses) {
+    ASSERT_THAT(LocateId(0).voter_addresses, testing::Not(testing::Contains(address)));
+    fast_names.push_back(GetNode(address).name());
+  }
+  world().network().Partition(fast_names);
+  for (const std::string& name : fast_names) GetNode(name).clock().SetWallSkew(20s);
+  world().RunFor(10s);
+  const WriteResult write = writer.Write(Operation::kInsert, {{1, 1}});
+  ASSERT_THAT(write, IsOk());
+  ASSERT_THAT(client().AlterTable({.drop_ranges = {MakeRange(0, 100)}}), IsOk());
+  world().RunFor(1min);
+  const auto is_refused = HasError(absl::StatusCode::kFailedPrecondition, "was dropped");
+  EXPECT_THAT(client().ScanSorted({.timestamp = write.timestamp}), is_refused);
+
+  world().network().Heal();
+  world().RunFor(10s);
+  EXPECT_THAT(client().ScanSorted({.timestamp = write.timestamp}), is_refused);
+  const Timestamp timestamp = writer.Write(Operation::kInsert, {{2, 1}}).timestamp;
+  EXPECT_THAT(client().ScanSorted({.timestamp = timestamp}), IsOk());
+}
+
 TEST_F(RangeDropTest, DropAdvancesNoClockWhileEveryTabletHasALiveMajority) {
   CreateTable(DefineRangeTable());
   GetNode(LocateId(100).leader_address).Crash(simulation::CrashKind::kKill);
