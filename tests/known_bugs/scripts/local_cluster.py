@@ -20,6 +20,7 @@ import pyarrow as pa
 import nyala
 
 BIN_DIRECTORY = Path(sys.executable).parent
+IS_CONTROL = "--control" in sys.argv
 SCHEMA = pa.schema([("key", pa.int64()), ("value", pa.int64())])
 
 
@@ -28,6 +29,7 @@ class Server:
         self.cluster, self.role, self.name, self.port = cluster, role, name, port
         self.data_directory = cluster.directory / name
         self.log_path = cluster.directory / f"{name}.log"
+        self.executable = BIN_DIRECTORY / "nyalad"
         self.process = None
         self.group_id = None  # Lets an nftables rule match the sockets of this server.
 
@@ -35,12 +37,12 @@ class Server:
     def address(self):
         return f"127.0.0.1:{self.port}"
 
-    def start_process(self, *extra_flags, command_prefix=()):
+    def start_process(self, *extra_flags, command_prefix=(), **popen_options):
         role_flag = "--repair-delay=" + self.cluster.repair_delay
         if self.role == "tserver":
-            role_flag = "--memory-limit=128MiB"
+            role_flag = f"--memory-limit={self.cluster.memory_limit_mib}MiB"
         command = [
-            BIN_DIRECTORY / "nyalad",
+            self.executable,
             self.role,
             "--data-dir",
             self.data_directory,
@@ -50,7 +52,7 @@ class Server:
             f"127.0.0.1:{self.port + 1000}",
             "--masters",
             self.cluster.get_master_addresses(),
-            "--threads=2",
+            f"--threads={self.cluster.thread_count}",
             role_flag,
         ]
         with open(self.log_path, "ab") as log_file:
@@ -59,25 +61,51 @@ class Server:
                 stdin=subprocess.DEVNULL,
                 group=self.group_id,
                 stdout=log_file,
-                stderr=log_file,
                 start_new_session=True,
+                **{"stderr": log_file} | popen_options,
             )
 
-    def get_readiness(self):
+    def stop_process(self, signal_number=signal.SIGKILL):
+        stop_servers([self], signal_number)
+
+    def destroy_disk(self):
+        self.stop_process()
+        shutil.rmtree(self.data_directory)
+
+    def fetch_page(self, path):
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         try:
-            return opener.open(f"http://127.0.0.1:{self.port + 1000}/readyz", timeout=2).status, ""
+            response = opener.open(f"http://127.0.0.1:{self.port + 1000}{path}", timeout=2)
+            return response.status, response.read().decode()
         except urllib.error.HTTPError as error:
             return error.code, error.read().decode().strip()
         except OSError as error:
             return 0, str(error)
+
+    def get_readiness(self):
+        return self.fetch_page("/readyz")
+
+    def is_ready(self):
+        return self.get_readiness()[0] == 200
+
+    def get_metric(self, name):
+        lines = self.fetch_page("/metrics")[1].splitlines()
+        return sum(float(line.split()[-1]) for line in lines if line.startswith(f"nyala_{name} "))
+
+    def get_memory_mib(self, field="VmHWM"):
+        """VmHWM is the peak of the resident memory, and VmRSS its present size."""
+        lines = Path(f"/proc/{self.process.pid}/status").read_text().splitlines()
+        return next(int(line.split()[1]) >> 10 for line in lines if line.startswith(field))
 
     def has_discarded_data(self):
         return any(self.data_directory.glob("discarded-*"))
 
 
 class Cluster:
-    def __init__(self, directory, tserver_count=3, repair_delay="3s"):
+    def __init__(
+        self, directory, tserver_count=3, repair_delay="3s", memory_limit_mib=128, thread_count=2
+    ):
+        self.memory_limit_mib, self.thread_count = memory_limit_mib, thread_count
         self.directory, self.repair_delay = directory, repair_delay
         directory.mkdir(exist_ok=True)
         self.masters = [
@@ -113,7 +141,8 @@ class Cluster:
         )
 
     def initialize_cluster(self):
-        start_servers(self.servers)
+        """Starts the servers that have no process yet, and returns a client."""
+        start_servers([server for server in self.servers if server.process is None])
         wait_until(lambda: all(server.get_readiness()[0] for server in self.servers), 20)
         self.run_command("cluster", "init").check_returncode()
         assert wait_until(
