@@ -33,7 +33,7 @@ class OverloadDetector {
   void RecordRejections(MonotonicTime now) {
     end_time_ = std::min(now + kLifetime, max_end_time_);
     period_end_time_ = now + kPeriod;
-    peak_count_ = 0;
+    peak_count_ = max_peak_count_ = 0;
     baseline_count_.reset();
   }
 
@@ -47,7 +47,8 @@ class OverloadDetector {
     period_end_time_ = now + kPeriod;
     const size_t peak_count = std::exchange(peak_count_, 0);
     if (!baseline_count_) baseline_count_ = peak_count;
-    return peak_count + tolerance < *baseline_count_;
+    max_peak_count_ = std::max(max_peak_count_, peak_count);
+    return peak_count + tolerance < max_peak_count_;
   }
 
  private:
@@ -65,6 +66,8 @@ class OverloadDetector {
   MonotonicTime period_end_time_;
   size_t peak_count_ = 0;                 // In the current period.
   std::optional<size_t> baseline_count_;  // The peak of the first period after the rejections.
+  // Of all periods since then. An overload may end after a rise that was within the tolerance.
+  size_t max_peak_count_ = 0;
 };
 
 }  // namespace nyala::client
