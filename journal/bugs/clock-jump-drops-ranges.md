@@ -9,6 +9,9 @@ lost all 20 of its rows. History expired in the same way.
 
 **Fix.** `ExpiryClock` for ranges, and `ClockGaps` for history; see [the decision](../decisions/expiry-clocks.md).
 
+**Review.** The first reading was at first stored at any feature level, and never updated below level 5. An independent model tester showed that a
+restart of the masters just after the finalization set the clock back to it. It is now stored only from level 5.
+
 **Tests.** `ClockJumpTest.*`, `ClockGapsTest.*`, `TabletClockTest.JumpOfAllClocksDiscardsNoHistoryAlsoAcrossRestarts`.
 
 **Cost.** Downtime delays the expiry. After over an hour without a leader master, ranges stay late until an operator sets the retention

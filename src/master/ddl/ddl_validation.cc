@@ -175,7 +175,8 @@ absl::Status PlanRanges(const DdlEnvironment& environment, uint32_t default_buck
 // Only a table's first retention trusts the wall clocks, so no other alteration adopts a jump.
 void StartExpiryClock(const DdlEnvironment& environment, const proto::TableInfo& current,
                       BeginOperation& command) {
-  if (current.rolling_ranges().retention_ms() == 0 &&
+  if (environment.catalog.feature_level() >= kRelease06FeatureLevel &&
+      current.rolling_ranges().retention_ms() == 0 &&
       command.target().rolling_ranges().retention_ms() != 0) {
     command.set_expiry_time(environment.ComputeTime().current);
   }

@@ -108,7 +108,6 @@ std::optional<proto::CatalogCommand> RangeRoller::PlanNextCommand(
       return command;
     }
   }
-  has_started_clocks_ = true;
   next_check_time_ = environment.view.running_time() + kCheckInterval;
   return std::nullopt;
 }
@@ -116,15 +115,12 @@ std::optional<proto::CatalogCommand> RangeRoller::PlanNextCommand(
 bool RangeRoller::AdvanceClocks(const Catalog& catalog, ClusterTime time) {
   const MonotonicTime now = runtime_.clock.GetMonotonicTime();
   const bool can_store_times = catalog.feature_level() >= kRelease06FeatureLevel;
-  // Below that level, the previous leaders have left each time as it was at the policy's start.
-  const bool are_times_current = std::exchange(has_started_clocks_, true) || can_store_times;
   bool is_update_due = false;
   for (const auto& [table_id, table] : catalog.tables()) {
     if (!table.IsVisible() || !HasRetention(&table)) continue;
     auto entry = clocks_.find(table_id);
     if (entry == clocks_.end() || entry->second.stored_time != table.expiry_time) {
-      const bool is_stored = are_times_current && table.expiry_time != 0;
-      const ExpiryClock clock(is_stored ? table.expiry_time : time.current, now);
+      const ExpiryClock clock(table.expiry_time != 0 ? table.expiry_time : time.current, now);
       entry = clocks_.insert_or_assign(table_id, TableClock{clock, table.expiry_time}).first;
     }
     auto& [clock, stored_time] = entry->second;

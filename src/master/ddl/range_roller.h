@@ -44,7 +44,6 @@ class RangeRoller {
   Duration next_check_time_{};
   std::map<TableId, std::string> problems_;
   std::map<TableId, TableClock> clocks_;  // Of the tables with a retention.
-  bool has_started_clocks_ = false;
   std::map<TableId, std::string> delayed_expiries_;
 };
 
