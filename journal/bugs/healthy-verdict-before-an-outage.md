@@ -13,6 +13,10 @@ Found by an independent model tester, with five scripts.
 Two more commands said too early that a server could be stopped. `maintenance enter` did so while another voter or witness was down or in
 maintenance mode, and `master remove` after a fixed 5 s. Both now read the lists too. See [the decision](../decisions/verdict-from-witness-lists.md).
 
+**Review.** An independent model tester showed that the check then never passed with 18, 18 and 1 servers on three hosts. The verdict was right:
+some servers kept five witnesses on one host, since their fixed sample of eight addresses lacked the third. The probes now cover up to six known
+hosts, and the sample changes while two witnesses share a kernel. Above 128 servers, each knows only a part of the others, and may still miss such a host.
+
 **Tests.** `HealthyVerdictTest.*` fails a machine or a location within 5 ms of the verdict, in simulated time.
 
 **Cost.** A drain takes up to 2 s longer. After a location's return, the check fails for the balancer's delay of 10 s and the moves.

@@ -6,6 +6,7 @@
 
 #include "absl/strings/str_join.h"
 #include "base/checksum.h"
+#include "base/host_name.h"
 
 namespace nyala::replication {
 namespace {
@@ -112,7 +113,7 @@ Duration WitnessRecruiter::GetProbeInterval() const {
   const bool has_new_address = HasNewAddress();
   // Only a new or returning machine or location could improve such witnesses.
   if (same_role_count == kMaxWitnessCount) {
-    if (HasMovedWitness()) return kCheckInterval;
+    if (HasMovedWitness() || do_witnesses_share_kernel_) return kCheckInterval;
     return has_new_address || silent_candidate_count_ > 0 ? 10s : 10min;
   }
   if (has_new_address) return {};
@@ -153,7 +154,14 @@ std::vector<std::string> WitnessRecruiter::ChooseAddressesToProbe() const {
   for (const auto& [server_id, address] : server_state_.addresses()) {
     known_addresses.push_back(address);
   }
-  add_sample(std::move(known_addresses));
+  add_sample(known_addresses);
+  // The samples may miss a host with few servers.
+  std::set<std::string, std::less<>> hosts;
+  for (const std::string& address : chosen) hosts.emplace(RemovePort(address));
+  for (const std::string& address : known_addresses) {
+    if (hosts.size() > kMaxWitnessCount) break;
+    if (hosts.emplace(RemovePort(address)).second) chosen.insert(address);
+  }
   chosen.erase(environment_.options.advertised_address);
   return {chosen.begin(), chosen.end()};
 }
@@ -277,7 +285,14 @@ void WitnessRecruiter::FinishProbes() {
                        .machine_id = estimator.spans_kernels() ? machine_id : "",
                        .is_master = server_state_.is_master()},
                       std::move(candidates), ListPeerAddresses());
-  if (selected.size() < kMaxWitnessCount) ++sample_seed_;
+  // Only a probe shows a container's machine, so another sample may have a third one.
+  do_witnesses_share_kernel_ =
+      estimator.spans_kernels() &&
+      std::ranges::any_of(selected, [&](const WitnessCandidate& witness) {
+        return !witness.machine_id.empty() &&
+               std::ranges::count(selected, witness.machine_id, &WitnessCandidate::machine_id) > 1;
+      });
+  if (selected.size() < kMaxWitnessCount || do_witnesses_share_kernel_) ++sample_seed_;
   // The death of a sole witness would block every later change. A new server learns of more soon.
   if (selected.size() == 1 && members.empty() && !callbacks_.has_replicas()) return;
   if (selected.empty() || (std::cmp_equal(selected.size(), members.size()) &&

@@ -64,6 +64,7 @@ class WitnessRecruiter {
   size_t known_server_count_ = 0;        // See WitnessStatus.known_server_count.
   // The witnesses before and after the last change each tolerate one more failure.
   bool is_change_optional_ = false;
+  bool do_witnesses_share_kernel_ = false;  // Two of those that were last selected.
 };
 
 }  // namespace nyala::replication

@@ -248,6 +248,21 @@ TEST_P(HealthyVerdictTest, IsReachedAndLastsWithUnevenMachinesAndLocations) {
   }
 }
 
+TEST_P(HealthyVerdictTest, IsReachedWithOneServerOnAThirdMachine) {
+  constexpr size_t kServerCount = 37;
+  for (size_t index = 0; index < kServerCount; ++index) {
+    AddMachine();
+    StopMachine(index);
+    for (TestServer* server : ListServers(index)) {
+      server->machine_id = absl::StrCat("kernel", index == kServerCount - 1 ? 2 : index % 2);
+    }
+    StartMachine(index);
+  }
+  cluster_.InitializeCluster();
+  cluster_.world.RunFor(20s);
+  WaitForHealthyVerdict();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, HealthyVerdictTest, testing::Range(1, 7));
 
 }  // namespace
