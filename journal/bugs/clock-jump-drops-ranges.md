@@ -10,7 +10,8 @@ lost all 20 of its rows. History expired in the same way.
 **Fix.** `ExpiryClock` for ranges, and `ClockGaps` for history; see [the decision](../decisions/expiry-clocks.md).
 
 **Review.** The first reading was at first stored at any feature level, and never updated below level 5. An independent model tester showed that a
-restart of the masters just after the finalization set the clock back to it. It is now stored only from level 5.
+restart of the masters just after the finalization set the clock back to it. It is now stored only from level 5. The same
+tester showed that frequent restarts stopped the expiry of history, since a merge of two gaps discarded the time between them. It now keeps that time.
 
 **Tests.** `ClockJumpTest.*`, `ClockGapsTest.*`, `TabletClockTest.JumpOfAllClocksDiscardsNoHistoryAlsoAcrossRestarts`.
 

@@ -40,6 +40,8 @@ void ClockGaps::AddGap(Timestamp start_time, Timestamp end_time) {
   for (int other_index = 2; other_index < gaps.size(); ++other_index) {
     if (get_distance(other_index) < get_distance(index)) index = other_index;
   }
+  // The observed time between them moves before the merged gap, so older history keeps its age.
+  gaps[index - 1].set_start_time(gaps[index - 1].start_time() + get_distance(index));
   gaps[index - 1].set_end_time(gaps[index].end_time());
   gaps.DeleteSubrange(index, 1);
 }

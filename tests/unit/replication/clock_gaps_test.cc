@@ -63,6 +63,12 @@ TEST_F(ClockGapsTest, ManySmallStepsAddUpInABoundedList) {
   EXPECT_EQ(gaps_.list().gaps_size(), ClockGaps::kMaxGapCount);
 }
 
+TEST_F(ClockGapsTest, MergedGapsKeepTheTimeBetweenThem) {
+  AdvanceClocks(10h);
+  for (int count = 0; count < 2 * ClockGaps::kMaxGapCount; ++count) AdvanceClocks(1min, 1h);
+  EXPECT_EQ(GetCutoff(4h), 6h + 2 * ClockGaps::kMaxGapCount * 1min);
+}
+
 TEST_F(ClockGapsTest, TimeSinceTheStoredListIsAGap) {
   AdvanceClocks(10h);
   gaps_ = ClockGaps(gaps_.list());
