@@ -180,6 +180,12 @@ def test_total_label_in_a_text_column(tmp_path, text, expected_positions):
         (["Fee;40;1", "Rent;900;2", "Lump Sum;5000;3", "Tax;7;4"], []),
         (["Fee;400;7", "Rent;900;2", "Lump Sum;1310;5", "Tax;7;4"], []),
         (["Jan;400;0.5", "Feb;900;0.7", "Q1 Total;1301;0.6", "Apr;7;4"], [4]),
+        (["a;20.5;40", "b;22.5;", "c;27.5;50", "North Average;23.5;45", "d;3;1"], [5]),
+        (["a;10;400", "b;20;300", "c;60;500", "North Average;30;1200", "d;3;1"], [5]),
+        (["a;10;400", "b;20;300", "c;60;500", "Average;30;17", "d;3;1"], [5]),
+        (["a;0;0.5", "b;1;0.25", "c;7;0.4", "North Total;8;0.38", "d;3;1"], [5]),
+        (["a;120;1", "b;341;5", "c;77;9", "North Total;538.42;5", "d;3;1"], [5]),
+        (["a;120;1", "b;341;5", "c;77;9", "Total;542;5", "d;3;1"], [5]),
     ],
 )
 def test_label_with_other_words_is_a_total_by_layout_or_arithmetic(

@@ -30,13 +30,20 @@ NUMERIC_CELL = re.compile(r"(?:[A-Z]{3}|kr)?\W*\d[\W\d]*(?:E[+-]\d+|[A-Z]{3}|kr)
 # A spreadsheet saves rounded numbers, but adds the exact ones.
 RELATIVE_TOLERANCE = 0.01
 MAX_SUMMED_GROUP_COUNT = 100
+MAX_DECIMAL_COUNT = 6
+
+
+class ColumnSum(NamedTuple):
+    total: float = 0.0
+    value_count: int = 0
+    decimal_count: int = 0  # The most digits that a value has after its decimal separator.
 
 
 class PrefixSums(NamedTuple):
     """Of the data rows above some row. `sums` has an element for each of `_parse_numbers()`."""
 
     row_count: int
-    sums: list[float]
+    sums: list[ColumnSum]
 
 
 def find_candidates(batch: pa.RecordBatch) -> dict[int, str]:
@@ -67,9 +74,8 @@ def confirm_by_layout(
         label_index = cells.index(label)
         cells_above = _get_cells(batch if index else read_previous_batch(), index - 1)
         group_name = label.rpartition(" ")[0]
-        is_generic = re.fullmatch(GENERIC_LABEL, label, re.IGNORECASE)
         compared_cells = (
-            cells_above if any(cells_above) and not is_generic else [label] * len(cells)
+            cells_above if any(cells_above) and not _is_generic(label) else [label] * len(cells)
         )
         return (
             any(above and not cell for cell, above in zip(cells, compared_cells, strict=True))
@@ -90,87 +96,106 @@ def confirm_by_arithmetic(batches: Iterable[pa.RecordBatch]) -> list[set[int]]:
 
     indexes_by_batch: list[set[int]] = []
     group_starts: deque[PrefixSums] = deque(maxlen=MAX_SUMMED_GROUP_COUNT)
-    last_values: list[float | None] = []  # Of the preceding batch.
+    last_rows: list[list[float | None]] = []  # At most two, of the preceding batches.
     for candidates, columns in map_in_parallel(parse_batch, batches):
         if not group_starts:
-            prefix = PrefixSums(0, [0.0] * len(columns))
+            prefix = PrefixSums(0, [ColumnSum()] * len(columns))
             group_starts.append(prefix)
         indexes_by_batch.append(set())
         start = 0
         for index in sorted({*candidates, *list_true_indexes(pc.coalesce(*columns).is_null())}):
             prefix, start = _add_rows(prefix, columns, start, index), index
-            if index in candidates:
-                values = _select_evidence(
-                    _get_values(columns, index),
-                    _get_values(columns, index - 1) if index else last_values,
-                )
-                is_mean = "average" in candidates[index].lower()
-                if not any(_is_aggregate(values, each, prefix, is_mean) for each in group_starts):
+            if label := candidates.get(index):
+                rows = [*last_rows, *_get_rows_before(columns, index + 1, 3)][-3:]
+                values = rows[-1] if _is_generic(label) else _select_evidence(rows)
+                if not any(_is_aggregate(values, each, prefix, label) for each in group_starts):
                     continue
                 indexes_by_batch[-1].add(index)
             start = index + 1
             group_starts.append(prefix)
         prefix = _add_rows(prefix, columns, start, len(columns[0]))
-        if len(columns[0]):
-            last_values = _get_values(columns, -1)
+        last_rows = [*last_rows, *_get_rows_before(columns, len(columns[0]), 2)][-2:]
     return indexes_by_batch
 
 
-def _get_values(columns: list[pa.Array], index: int) -> list[float | None]:
-    return [numbers[index].as_py() for numbers in columns]
+def _is_generic(label: str) -> bool:
+    return re.fullmatch(GENERIC_LABEL, label, re.IGNORECASE) is not None
 
 
-def _select_evidence(
-    values: list[float | None], values_above: list[float | None]
-) -> list[float | None]:
-    """Replaces a year or a serial number, which matches by chance, with None, if others remain."""
-    is_continued = [
-        value is not None and above is not None and value - above in (0, 1)
-        for value, above in itertools.zip_longest(values, values_above)
+def _get_rows_before(columns: list[pa.Array], end: int, count: int) -> list[list[float | None]]:
+    return [
+        [numbers[index].as_py() for numbers in columns] for index in range(max(end - count, 0), end)
     ]
-    evidence = [None if is_continued[index] else value for index, value in enumerate(values)]
-    return evidence if any(evidence) else values
+
+
+def _select_evidence(rows: list[list[float | None]]) -> list[float | None]:
+    """Returns the last row. A year or a serial number, which matches by chance, is replaced with
+    None if other values remain."""
+
+    def is_sequence(values: tuple[float | None, ...]) -> bool:
+        steps = {
+            None if above is None or value is None else value - above
+            for above, value in itertools.pairwise(values)
+        }
+        return steps in ({0}, {1})
+
+    evidence = [None if is_sequence(values) else values[-1] for values in zip(*rows, strict=True)]
+    return evidence if any(evidence) else rows[-1]
 
 
 def _add_rows(prefix: PrefixSums, columns: list[pa.Array], start: int, end: int) -> PrefixSums:
     if start == end:
         return prefix
     sums = [
-        total + pc.sum(numbers[start:end], min_count=0).as_py()
-        for total, numbers in zip(prefix.sums, columns, strict=True)
+        _add_values(column_sum, numbers[start:end].drop_null())
+        for column_sum, numbers in zip(prefix.sums, columns, strict=True)
     ]
     return PrefixSums(prefix.row_count + end - start, sums)
 
 
-def _is_aggregate(
-    values: list[float | None], start: PrefixSums, end: PrefixSums, is_mean: bool
-) -> bool:
-    """One column suffices for a sum, since others may have ratios. A mean needs most columns.
+def _add_values(column_sum: ColumnSum, numbers: pa.Array) -> ColumnSum:
+    decimal_count = column_sum.decimal_count
+    while decimal_count < MAX_DECIMAL_COUNT and not pc.round(numbers, decimal_count).equals(
+        numbers
+    ):
+        decimal_count += 1
+    total = column_sum.total + pc.sum(numbers, min_count=0).as_py()
+    return ColumnSum(total, column_sum.value_count + len(numbers), decimal_count)
 
-    The total of one row must repeat it.
-    """
+
+def _is_aggregate(
+    values: list[float | None], start: PrefixSums, end: PrefixSums, label: str
+) -> bool:
+    """One column suffices, since others may have ratios. A mean whose `label` has other words
+    needs most columns, each with the mean or the sum. The total of one row must repeat it."""
     if (row_count := end.row_count - start.row_count) == 0:
         return False
+    is_mean = "average" in label.lower()
     matches: dict[int, bool] = {}  # By the file's column, which has two readings in `values`.
     for index, value in enumerate(values):
-        if value is not None and (value or not any(values)):
-            total = end.sums[index] - start.sums[index]
-            is_match = _is_rounded_total(value, total, row_count, is_mean)
-            matches[index // 2] = matches.get(index // 2, False) or is_match
+        if value is None or (not value and any(values)):
+            continue
+        first, last = start.sums[index], end.sums[index]
+        total, value_count = last.total - first.total, last.value_count - first.value_count
+        value_unit = 10.0 ** -len(f"{value:f}".rstrip("0").partition(".")[2])
+        unit = math.inf if _is_generic(label) else max(value_unit, 10.0**-last.decimal_count)
+        # `value` and each of the rows may be off by half of `unit`.
+        is_match = _is_close(value, total, unit * (value_count + 1) / 2) or (
+            is_mean
+            and any(
+                _is_close(value, total / count, unit) for count in (value_count, row_count) if count
+            )
+        )
+        matches[index // 2] = matches.get(index // 2, False) or is_match
     match_count = sum(matches.values())
     if row_count == 1:
         return 0 < match_count == len(matches)
-    return 2 * match_count > len(matches) if is_mean else match_count > 0
+    return 2 * match_count > len(matches) if is_mean and not _is_generic(label) else match_count > 0
 
 
-def _is_rounded_total(value: float, total: float, row_count: int, is_mean: bool) -> bool:
-    """`value` and each of the rows that add up to `total` may be off by half of its last digit."""
-    unit = 10.0 ** -len(f"{value:f}".rstrip("0").partition(".")[2])
-    actual = value * row_count if is_mean else value
-    max_error = unit * (row_count if is_mean else (row_count + 1) / 2)
-    return math.isclose(actual, total, rel_tol=RELATIVE_TOLERANCE) and math.isclose(
-        actual, total, abs_tol=max_error
-    )
+def _is_close(value: float, expected: float, max_error: float) -> bool:
+    is_within_tolerance = math.isclose(value, expected, rel_tol=RELATIVE_TOLERANCE)
+    return is_within_tolerance and math.isclose(value, expected, abs_tol=max_error)
 
 
 def _parse_numbers(batch: pa.RecordBatch) -> list[pa.Array]:
