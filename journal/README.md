@@ -28,19 +28,22 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Stored delete vectors](decisions/delete-vectors.md)
 - [Pacing background disk transfers](decisions/disk-pacing.md)
 - [Disk space](decisions/disk-space.md)
+- [The duration of the history test](decisions/duration-of-the-history-test.md)
 - [Measurements of releases 0.2.0 to 0.4.0](decisions/earlier-measurements.md)
-- [Measuring release 0.5.0 beside 0.4.0](decisions/release-0-5-measurements.md)
 - [The descriptor table is sized at the start](decisions/event-loop-stalls.md)
+- [Expiry that no jump of the clocks can hasten](decisions/expiry-clocks.md)
 - [Serving before the term's first entry commits](decisions/failover-steps.md)
 - [Failure detection and elections without per-group heartbeats](decisions/failure-detection.md)
 - [Rolling upgrades through feature levels](decisions/feature-levels.md)
 - [Reading users' files](decisions/file-import.md)
 - [The first scan of new rows](decisions/first-scans.md)
 - [Flight SQL and write callbacks](decisions/flight-sql.md)
+- [The Flink SQL sink assumes nothing from the changelog mode](decisions/flink-defers-every-query.md)
 - [The Flink sink defers a changelog to its checkpoint, and does not interpret retractions](decisions/flink-retractions.md)
 - [Scans that followers serve](decisions/follower-scans.md)
 - [Pacing small frames](decisions/frame-pacing.md)
 - [Failover at 400,000 rows/s on one machine](decisions/full-load-failover.md)
+- [Where the time goes at full size](decisions/full-size-baseline.md)
 - [Gets fail with a live majority once too few witnesses answer](decisions/get-needs-witnesses.md)
 - [Grants](decisions/grants.md)
 - [Gray failures on real machines](decisions/gray-failure-runs.md)
@@ -85,6 +88,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Evaluating queries on the servers](decisions/query-pushdown.md)
 - [Cost of scans, point reads and location lookups](decisions/read-path.md)
 - [A forced recovery takes the newest replica, and retains the others](decisions/recovery-retains-candidates.md)
+- [Measuring release 0.5.0 beside 0.4.0](decisions/release-0-5-measurements.md)
 - [Write latency during a repair](decisions/repair-latency.md)
 - [The end of a repair](decisions/repair-tail.md)
 - [Creating and deleting replicas safely](decisions/replica-identity.md)
@@ -118,6 +122,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A tablet splits in its own log, and its children share its extents](decisions/tablet-split.md)
 - [Mutual TLS](decisions/tls.md)
 - [2 TB on a server with 64 GiB](decisions/two-terabytes.md)
+- [A verdict from the actual witness lists](decisions/verdict-from-witness-lists.md)
 - [Version columns, scans of changes, and backups](decisions/versions-and-changes.md)
 - [The write-ahead log: torn tails, recycling and prewriting](decisions/wal-design.md)
 - [Witnessing a write before acknowledging it](decisions/witnesses.md)
@@ -129,35 +134,48 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 
 ## Bugs
 
+- [An interrupted planned promotion stopped its standby for good](bugs/abandoned-promotion-stops-standby.md)
 - [A replica with an unreadable checkpoint did not vote](bugs/absent-replica-does-not-vote.md)
 - [A refusal's advice removed the only replica of rebuilt tablets](bugs/advice-loses-rebuilt-tablets.md)
 - [An alteration expired a snapshot within `history_retention`](bugs/alteration-expires-valid-snapshot.md)
 - [An alteration skipped a tablet that a repeated recovery then rebuilt](bugs/alteration-skips-recoverable-tablet.md)
 - [An alteration skipped a tablet with one voter and one learner](bugs/alteration-skips-tablet-with-learner.md)
+- [A retention of `3M` was three minutes, and one of 99,999 days was 36,500](bugs/ambiguous-and-shortened-retentions.md)
 - [The audit log omitted refused roles and accepted repetitions](bugs/audit-log-omits-requests.md)
 - [The audit](bugs/audit.md)
+- [Backticks bypassed the read-only SQL's list of functions](bugs/backticks-bypass-function-list.md)
 - [A backup that ran across a forced recovery completed, but could not be restored](bugs/backup-across-recovery-cannot-be-restored.md)
 - [A backup during a restore became its source](bugs/backup-during-restore-replaces-source.md)
 - [An unfinished backup failed after two columns exchanged their names](bugs/backup-fails-after-column-swap.md)
 - [A backup never finished if a range was replaced while it was planned](bugs/backup-fails-after-range-replacement.md)
 - [A backup mixed rows from before and after a forced recovery](bugs/backup-mixes-rows-across-recovery.md)
+- [A backup of a standby lacked the source's rolling ranges and retention](bugs/backup-of-standby-loses-rolling-ranges.md)
 - [A backup failed if a column was renamed or dropped while it was planned](bugs/backup-planning-fails-during-rename.md)
 - [A restored table revived a deleted key](bugs/backup-revives-deleted-key.md)
 - [Backups failed again and again in plain use](bugs/backups-that-keep-failing.md)
+- [The benchmark failed a correct run](bugs/benchmark-fails-a-correct-run.md)
 - [Brief read errors marked every replica as corrupt for good](bugs/brief-read-errors-stop-repair.md)
 - [A read with a short timeout reported `DataLoss` although two replicas were intact](bugs/brief-read-reports-data-loss.md)
 - [The values of the lowest bucket were not grouped](bugs/bucket-near-minimum.md)
 - [Concurrent bulk inserts deposed their leader](bugs/bulk-inserts-depose-leader.md)
 - [A comma in the first quoted name counted as padding](bugs/byte-order-mark-strips-cell-spaces.md)
 - [A C or Java condition was read in the units of a dropped column](bugs/c-scan-stale-condition.md)
+- [`nyala table changes` spelled a dropped range's bounds unlike its rows](bugs/changes-command-misspells-dropped-range.md)
 - [`cluster check` passed although two masters were full](bugs/check-misses-full-masters.md)
 - [`cluster check` reported a refused certificate or role as a fault of the cluster](bugs/check-reports-refusal-as-outage.md)
 - [A pinned, damaged log was checkpointed without end](bugs/checkpoints-without-end.md)
+- [A running client never found the masters that had replaced its own](bugs/client-misses-replaced-masters.md)
+- [A clock that was wrong for 5 s dropped every rolling range](bugs/clock-jump-drops-ranges.md)
 - [Closing a client left a scan's read blocked forever](bugs/close-hangs-scan-read.md)
+- [The cluster check reported a leadership transfer as an outage](bugs/cluster-check-reports-a-leadership-transfer-as-an-outage.md)
 - [`--create` read codes as dates, and time ranges as UTC offsets](bugs/codes-inferred-as-times.md)
 - [Two concurrent drains were both accepted](bugs/concurrent-drains-leave-too-few-servers.md)
+- [A connection by host name stayed with the wrong server](bugs/connection-stays-with-wrong-server.md)
+- [The delete of a row whose range was dropped failed a Flink job at every restart](bugs/connector-delete-outside-ranges.md)
+- [An earlier Flink or Spark job superseded a later one with its writer name](bugs/connector-jobs-change-their-order.md)
 - [A replay revived a deleted row in a mirror or a copy](bugs/copies-lose-delete-versions.md)
 - [A copy that was larger than the free space was repeated without end](bugs/copy-larger-than-free-space.md)
+- [A copy of a cluster took over its original](bugs/copy-takes-over-its-original.md)
 - [Recoveries from a copy without a timestamp overflowed the schema numbers](bugs/copy-without-timestamp-overflows-schema-numbers.md)
 - [`cluster recover` did not say that its survivor was corrupt](bugs/corrupt-survivor-is-not-reported.md)
 - [`--create` stored dates that match `--date-format` as text](bugs/create-ignores-date-format.md)
@@ -183,30 +201,42 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A drain released a disk with the only replicas of an omitted range](bugs/drain-ignores-omitted-replicas.md)
 - [A drain reported success while the server held replicas](bugs/drain-succeeds-after-address-change.md)
 - [Retired servers stopped the expiry of ranges](bugs/drained-servers-stop-range-expiry.md)
+- [A master of 0.5.0 acknowledged a change of `auto_split`, and ignored it](bugs/earlier-master-ignored-auto-split.md)
 - [Elections stalled while one server was cut off and another was slow](bugs/elections-stalled-in-partial-partition.md)
 - [Stored text reached the terminal through error messages](bugs/error-prints-terminal-escapes.md)
 - [A server whose reserve had run out could not be started](bugs/exhausted-reserve-blocks-start.md)
 - [One unavailable tablet stopped the rolling ranges](bugs/expired-range-stops-rolling.md)
+- [Exports misread a replica that a forced recovery had rebuilt](bugs/export-after-forced-recovery.md)
+- [An export reported a complete file although the newest log file was missing](bugs/export-ignores-missing-log-file.md)
 - [A server whose flushes failed blocked its tablets](bugs/failing-flush-blocks-writes.md)
 - [Seven failing seeds of the simulator](bugs/failing-simulator-seeds.md)
 - [The fifth audit](bugs/fifth-audit.md)
 - [The files of one import disagreed silently](bugs/files-disagree-silently.md)
 - [The final seeds and bug scripts of 0.5.0](bugs/final-checks-0-5.md)
 - [Finalization relied on old heartbeats, and returned before the servers stored the level](bugs/finalization-is-not-a-barrier.md)
+- [One foreign master decided the cluster of a client or an empty server](bugs/first-answer-chooses-the-cluster.md)
 - [The first hash bucket never freed deleted rows](bugs/first-hash-bucket-keeps-garbage.md)
 - [The first table was refused just after `cluster init`](bugs/first-table-refused-after-init.md)
 - [Read errors at a start dropped intact log records for good](bugs/flaky-reads-at-boot-lose-rows.md)
 - [Parameters of `nyala serve` got wrong types and values](bugs/flight-parameters-changed-values.md)
+- [A restored Flink job without checkpoints reverted its last changes](bugs/flink-bounded-restore-reverts-rows.md)
 - [A Flink checkpoint completed after a failed write](bugs/flink-checkpoint-passes-failed-write.md)
 - [A compiled Flink plan bypassed the refusal of mini-batches](bugs/flink-compiled-plan-leaves-stale-row.md)
+- [The Flink sink took the updates of a deduplication for retractions](bugs/flink-deduplication-is-retracted.md)
 - [The Flink SQL sink applied an update as a delete and an insert](bugs/flink-filtered-update-deletes-row.md)
+- [With `ignore-update-before`, the updates of a Flink join erased omitted columns](bugs/flink-ignore-update-before-erases-columns.md)
+- [A Flink join of two aggregates left rows that were not in its result](bugs/flink-join-condition-leaves-stale-rows.md)
 - [A left join loses its left row](bugs/flink-left-join-loses-left-row.md)
 - [A parallel Flink join deleted the rows of a table with a version column](bugs/flink-parallel-join-loses-rows.md)
+- [The replay of an insert-only Flink query left the failed attempt's rows](bugs/flink-replay-counts-events-twice.md)
 - [A Flink replay leaves rows that the query has retracted](bugs/flink-replay-leaves-stale-rows.md)
+- [A Flink restore found the columns of its stored changes by name](bugs/flink-restore-finds-columns-by-name.md)
 - [The Flink sink deleted a row whose update was still to come](bugs/flink-retraction-released-early.md)
 - [A skipped row cancelled the delete before it](bugs/flink-skipped-row-cancels-delete.md)
+- [With `sink.skip-rejected-rows`, the Flink sink retained every update of a key](bugs/flink-skipping-sink-retains-updates.md)
 - [Rows that a tablet refused were reported as invalid values](bugs/flink-skips-valid-rows.md)
 - [An aligned checkpoint splits an update that a source emits as two records](bugs/flink-source-splits-update.md)
+- [A Flink union reordered a changelog, and retracted rows stayed](bugs/flink-union-reorders-changelog.md)
 - [A running Flink job erased a column that was added after its start](bugs/flink-update-erases-added-column.md)
 - [A watermark or a savepoint separated the two records of a Flink update](bugs/flink-watermark-splits-update.md)
 - [An import rounded `1000000100` to the `float32` 1000000128](bugs/float-import-rounds-whole-numbers.md)
@@ -216,6 +246,8 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Three cases in which `cluster recover` left a table unusable](bugs/forced-recovery-dead-ends.md)
 - [A forced recovery lost rows of which an intact record existed](bugs/forced-recovery-ignores-intact-entries.md)
 - [A forgotten split parent was copied again, and the checker missed a vote](bugs/forgotten-parent-is-copied-again.md)
+- [A forked child kept its parent's sockets, and destroyed its DuckDB](bugs/forked-child-keeps-client-resources.md)
+- [Masters that resumed after `master recover` deleted live replicas](bugs/former-masters-outlive-a-recovery.md)
 - [The fourth audit](bugs/fourth-audit.md)
 - [A join without disk space advised to stop the intact survivor](bugs/full-disk-refusal-names-intact-survivor.md)
 - [Open: a full follower and a dead server stop scans, drops and repair](bugs/full-follower-blocks-drop-and-repair.md)
@@ -223,10 +255,16 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Overwritten rows filled the disks for good](bugs/garbage-keeps-disk-full.md)
 - [A garbled sector in progress destroyed earlier writes](bugs/garbled-sector-loses-write.md)
 - [A get outside all ranges kept an outdated schema](bugs/get-outside-ranges-keeps-old-schema.md)
+- [Log damage that cost no record, or few, stopped or quarantined a server](bugs/harmless-log-damage-stops-server.md)
+- [The check passed, and the next failure stopped tablets](bugs/healthy-verdict-before-an-outage.md)
 - [The reproduction `host_addresses` hung at its last step](bugs/host-addresses-script-hangs.md)
 - [Without a leader master, an idle client could not use an altered table](bugs/idle-client-fails-in-master-outage.md)
+- [Without masters, an idle client lost the keys of a tablet that had split](bugs/idle-client-missed-splits.md)
 - [Invalid UTF-8 in an ignored Parquet column gave a traceback](bugs/ignored-parquet-column-not-utf8.md)
 - [An import hung instead of reporting a read error](bugs/import-hangs-before-read-error.md)
+- [A kill during an import from quarantine made the next start rebuild an intact log](bugs/import-logs-before-its-checkpoint.md)
+- [A repeated header became a row, and data rows became totals](bugs/import-misreads-headers-and-totals.md)
+- [An import omitted tombstones, or the definition, without saying so](bugs/import-omits-tombstones.md)
 - [`--create` took version numbers for dates](bugs/import-reads-versions-as-dates.md)
 - [The import's checks refused ordinary files, or made numbers text](bugs/import-refuses-ordinary-files.md)
 - [Incremental backups after lost writes were wrong](bugs/incremental-backup-after-forced-recovery.md)
@@ -271,12 +309,14 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Long keys exceeded the memory limit](bugs/long-keys-exceed-memory-limit.md)
 - [A lossy leader master delays new clients](bugs/lossy-leader-master-delays-new-clients.md)
 - [A write that was encoded for a lost alteration changed another column](bugs/lost-alteration-changes-another-column.md)
+- [After the loss of a checkpoint record, a start deleted that checkpoint's files](bugs/lost-checkpoint-deletes-its-extents.md)
 - [Servers that a recovery had named still acknowledged writes](bugs/lost-servers-acknowledge-writes.md)
 - [The lowest allowed dependency versions were never tested](bugs/lowest-dependency-versions.md)
 - [Maintenance mode ended a drain](bugs/maintenance-cancels-drain.md)
 - [A server in maintenance mode was handed leaderships](bugs/maintenance-server-got-leaderships.md)
 - [A leader master was demoted by a report that lasted one evaluation](bugs/master-demoted-for-one-evaluation.md)
 - [`master recover` dropped a table whose replica was in an unreadable log](bugs/master-recover-drops-absent-replica.md)
+- [A recovery of the masters turned `auto_split` on again](bugs/master-recovery-enabled-auto-split.md)
 - [Memtables kept an empty disk full](bugs/memtables-keep-empty-disk-full.md)
 - [A leader exited when a log file was missing](bugs/missing-log-file-stops-leader.md)
 - [Files from before and after a log rebuild committed a replaced entry](bugs/mixed-logs-commit-replaced-entry.md)
@@ -293,6 +333,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [What the code assumes about systems and libraries](bugs/outside-assumptions.md)
 - [Exports shared a temporary file, and reset the mode](bugs/overlapping-exports-mix-snapshots.md)
 - [An overload or a restart demoted healthy servers](bugs/overload-demoted-healthy-servers.md)
+- [A client missed the end of an overload, and rejected writes 4 s after it](bugs/overload-ends-unnoticed.md)
 - [pandas objects were still coerced to one type](bugs/pandas-index-and-series-coerced.md)
 - [A split parent released its rows before a child replica was synced](bugs/parent-released-before-children-are-synced.md)
 - [Parquet bytes became Base64 in a `string` column](bugs/parquet-bytes-stored-as-base64.md)
@@ -311,8 +352,10 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A comma in a quoted column name made the import strip the cells' leading spaces](bugs/quoted-name-strips-cell-spaces.md)
 - [A replica that missed a longer retention discarded history](bugs/raised-retention-on-lagging-replica.md)
 - [The drop of a healthy range waited for another range](bugs/range-drop-needs-other-range.md)
+- [A range's drop had a lower timestamp than an earlier write to another table](bugs/range-drop-precedes-write-to-other-table.md)
 - [A range's drop had a lower timestamp than an earlier write](bugs/range-drop-precedes-write.md)
 - [A transient read error made a recovery advise discarding the most recent survivor](bugs/read-error-condemns-survivor.md)
+- [A transient read error on the source defeated the join of a forced recovery](bugs/read-error-on-the-source-defeats-join.md)
 - [The read-only SQL created objects and wrote files](bugs/read-only-sql-had-effects.md)
 - [A failed stream looked complete, or lost its exception](bugs/reader-ends-after-error.md)
 - [A reader's requests moved the cluster's timestamps](bugs/reader-moves-cluster-timestamps.md)
@@ -338,27 +381,36 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Removed masters stayed witnesses](bugs/removed-masters-stay-witnesses.md)
 - [After 10,000 DDL calls, every rename hid the table's history](bugs/rename-hides-history.md)
 - [A SQL statement read a table that had been renamed away](bugs/renamed-table-read-after-swap.md)
+- [A change stream that was opened during a provisional drop gave no rows](bugs/reopened-stream-waits-for-provisional-drop.md)
 - [Repair had no guaranteed share on saturated loops](bugs/repair-starved-on-saturated-loops.md)
 - [The spelling of a path changed a file's ID](bugs/repeated-import-duplicates-rows.md)
 - [A range that a repeated recovery brought back kept its old schema](bugs/repeated-recovery-keeps-old-schema.md)
 - [A replaced replica counted as absent again after a restart](bugs/replaced-replica-stays-absent.md)
+- [A resent drop deleted the table that had taken the name](bugs/resent-ddl-is-executed-again.md)
 - [A test killed masters before they had chosen their witnesses](bugs/restart-before-witnesses-are-chosen.md)
+- [A master that restarted without a quorum accepted a revoked certificate](bugs/restarted-master-forgets-revocation.md)
 - [A replica that was being restored kept every new write in memory](bugs/restoration-exceeds-memory-limit.md)
+- [A restore reported its rows, and they were dropped at once](bugs/restore-drops-expired-ranges.md)
 - [A restore could not finish while one of three servers was down](bugs/restore-needs-three-live-servers.md)
 - [A restore's progress table had one replica](bugs/restore-progress-has-one-replica.md)
 - [No backup could be restored at feature level 1](bugs/restore-refused-before-finalization.md)
+- [The documented grant for restores opened everyone's restores](bugs/restore-staging-bypasses-grants.md)
 - [Two boots of one server counted in two majorities](bugs/restored-copy-gives-stale-gets.md)
 - [A restored replica forgot its term and vote](bugs/restored-replica-forgets-its-term.md)
 - [A restored table showed its half-loaded past](bugs/restored-table-shows-partial-history.md)
 - [A backup of all tables completed one of a single table](bugs/resumed-backup-omits-tables.md)
+- [The files of damaged replicas left no space for their copies](bugs/retained-files-block-their-copies.md)
 - [A long `history_retention` lost a millisecond](bugs/retention-loses-a-millisecond.md)
 - [A retry read the caller's buffers again](bugs/retry-reads-reused-buffer.md)
 - [A repeated recovery of the masters dropped a column that had been written since](bugs/returning-range-drops-written-column.md)
 - [A backup took tablets from a deleted one with its number](bugs/reused-backup-number-mixes-snapshots.md)
+- [A running client used the reused IDs of an undone split](bugs/reused-child-ids-misled-clients.md)
+- [An incremental backup took another tablet for its base](bugs/reused-child-ids-mixed-backups.md)
 - [After a column's name is reused, an idle client's tokens needed the leader master](bugs/reused-column-name-needs-leader-master.md)
 - [Rollbacks that lost writes while a majority of the tablet survived](bugs/rollback-of-machine-loses-writes.md)
 - [A long-lived client lacked the future ranges in a master outage](bugs/rolling-ranges-in-master-outage.md)
 - [Empty ranges hid the ranges that a recovery had omitted](bugs/rolling-ranges-shadow-omitted-ranges.md)
+- [A salvage took three kinds of damaged logs for complete ones](bugs/salvage-overlooks-lost-records.md)
 - [A scan of changes never ended if one key was written often](bugs/scan-changes-hot-key-hang.md)
 - [A scan missed writes after a copy in place](bugs/scan-misses-write-after-copy.md)
 - [A scan could not be read again after a column was added or renamed](bugs/scan-reread-after-alteration.md)
@@ -367,9 +419,11 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A backup failed, or left a range out, after it had read all of the rows](bugs/second-checksum-fails-read-backup.md)
 - [A second recovery of the masters repeated a schema version and a column ID](bugs/second-recovery-repeats-schema-numbers.md)
 - [A second forced recovery skipped the verification of its survivor](bugs/second-recovery-skips-verification.md)
+- [`nyala serve` accepted a revoked certificate until a poll succeeded](bugs/serve-accepts-revoked-certificate.md)
 - [One statement ended `nyala serve` for all users](bugs/serve-crashes-on-one-statement.md)
 - [One machine's wrong clock had a vote for each of its servers](bugs/shared-clock-has-several-votes.md)
 - [Short-lived clients cut everybody's retry records to 30 s](bugs/short-lived-clients-fill-retry-records.md)
+- [One write with a short timeout throttled all later writes](bugs/short-timeout-throttles-other-writes.md)
 - [Two connection failures did not name their cause](bugs/silent-connection-failures.md)
 - [The simulator lost no third witness](bugs/simulated-witness-loss.md)
 - [What the simulator found](bugs/simulation-findings.md)
@@ -382,6 +436,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A scan of the time before an upgrade gives other rows](bugs/snapshot-before-upgrade-gives-other-rows.md)
 - [A later write landed inside a snapshot](bugs/snapshot-timestamp-not-fenced.md)
 - [The loss of a sole master and of one of three tablet servers stops writes (open)](bugs/sole-master-and-server-stop-writes.md)
+- [A recovery of the source's masters made a standby drop the last copy of a range](bugs/source-master-recovery-drops-standby-range.md)
 - [Spark refused `min` and `max` of a view's `VARCHAR` column](bugs/spark-aggregates-varchar.md)
 - [Spark's shared client outlived its cluster](bugs/spark-client-keeps-former-cluster.md)
 - [Spark discarded the options `operation` and `timestamp`](bugs/spark-discarded-options.md)
@@ -393,19 +448,29 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Spark pushed down more than the servers accept](bugs/spark-pushdown-exceeds-limits.md)
 - [A Python UDF over a Spark scan got the rows of another batch](bugs/spark-python-udf-wrong-rows.md)
 - [Spark queries mixed snapshots, or read old ones](bugs/spark-snapshots.md)
+- [A Spark write rounded values to a replaced column's former type](bugs/spark-stale-type-rounds-written-value.md)
 - [Spark ignored `timestamp` on a view of SQL text](bugs/spark-text-view-ignores-timestamp.md)
 - [A write to a Spark view lost explicit nulls and the option `operation`](bugs/spark-view-writes.md)
+- [A repair copied a split table's history once for each tablet](bugs/split-history-multiplied-repair.md)
 - [A replaced voter of a split parent blocked a start without masters](bugs/split-parent-blocks-start.md)
+- [Delayed writes were never sent after their tablet had split](bugs/split-strands-delayed-writes.md)
 - [`alias()` returned the text of the rewritten statement](bugs/sql-alias-function.md)
 - [One internal error of DuckDB failed all later statements](bugs/sql-internal-error-is-permanent.md)
 - [A column named like a keyword function was read as that function](bugs/sql-keyword-named-column.md)
+- [Partial results lost the sign of zero](bugs/sql-merges-signed-zeros.md)
+- [Four rewrites of SQL assumed more than the syntax tree shows](bugs/sql-rewrite-assumed-equality.md)
 - [The SQL rewrite changed results](bugs/sql-rewrite-changed-results.md)
 - [A stale client's write differed from a current client's](bugs/stale-blocking-write.md)
+- [A stale client split a tablet at another key](bugs/stale-client-splits-at-other-key.md)
+- [A stale client stored the bytes of a UUID as text](bugs/stale-client-stores-uuid-as-text.md)
 - [A stale client converted values twice, and mixed up key columns](bugs/stale-column-type-write.md)
 - [After a slow period, servers reconnected later after a partition](bugs/stale-round-trip-delays-redial.md)
 - [Writes to a tablet that could not commit blocked all tables of its server](bugs/stalled-tablet-blocks-other-tables.md)
+- [A standby followed a source that was restored from copies of its disks](bugs/standby-diverges-after-source-restore.md)
+- [A standby lost its source when the source's masters were replaced](bugs/standby-loses-replaced-source-masters.md)
 - [A start on a full disk overwrote a synced batch](bugs/start-on-full-disk-overwrites-synced-batch.md)
 - [A start without space for its log blamed its witnesses](bugs/start-without-space-blames-witnesses.md)
+- [The status page reported moves as lagging replicas](bugs/status-page-reports-moves-as-lagging-replicas.md)
 - [The status pages misled during outages and rebalancing](bugs/status-pages-in-outages.md)
 - [Stray and backslash-escaped quotes changed cells](bugs/stray-quotes-merge-rows.md)
 - [A copy by a scan and a stream lost the rows of a replacing range](bugs/stream-drop-deletes-replacing-range.md)
@@ -423,9 +488,11 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A subtotal row at the start of a block was stored](bugs/total-row-at-block-start.md)
 - [A transient read error during a join lost rows](bugs/transient-read-error-defeats-join.md)
 - [Any unavailable tablet made short rolling ranges reject current rows](bugs/unavailable-tablet-delays-rolling-ranges.md)
+- [Tablets without a majority stopped a change stream that was behind](bugs/unavailable-tablets-block-lagging-stream.md)
 - [Unbuffered output lost rows after a signal](bugs/unbuffered-output-loses-rows.md)
 - [An outdated description refused a valid write](bugs/unconfirmed-description-refuses-write.md)
 - [After a recovery of the masters, two alterations got one schema version](bugs/unfinished-alteration-shares-schema-version.md)
+- [A standby answered reads during its first copy](bugs/unfinished-standby-answers-reads.md)
 - [The only evidence of a range's drop was on a server that the recovery did not know](bugs/unknown-server-has-drop-evidence.md)
 - [One unreadable log block hid 128 KiB of records](bugs/unreadable-block-hides-its-folio.md)
 - [The advice of a refused recovery lost readable rows](bugs/unreadable-log-advice-loses-rows.md)
@@ -438,6 +505,8 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A waiting rename with `stop_rolling` stopped the ranges before it took effect](bugs/waiting-rename-stops-rolling-early.md)
 - [A rename that waited for another table stopped its own table's rolling ranges](bugs/waiting-rename-stops-rolling-ranges.md)
 - [`--where` misread its operands](bugs/where-operand-misread.md)
+- [`expected=table.get(key)` held although an added column had changed](bugs/whole-row-condition-misses-added-column.md)
+- [A worker drew from the loop's random generator](bugs/worker-uses-the-loops-random-generator.md)
 - [A write after a range's drop got a timestamp below the drop's](bugs/write-after-range-drop.md)
 - [A stale client's write to a replaced range stayed unknown](bugs/write-to-replaced-range-is-unknown.md)
 - [A writer's block did not wait after sys.exit()](bugs/writer-block-system-exit.md)
