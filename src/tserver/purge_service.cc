@@ -77,6 +77,7 @@ PurgeService::Purge& PurgeService::GetPurge(const Request& request) {
   Purge& purge = entry->second;
   if (is_new) {
     purge.table_id = TableId(request.table_id());
+    purge.schema = schema::Schema::Decode(request.schema()).value_or(nullptr);
     purge.bounds = {request.timestamp(), request.forgets_deleted_keys() ? request.timestamp() : 0};
     purge.generation = context_.runtime.random.GenerateUint64();
   }
@@ -115,8 +116,9 @@ std::string PurgeService::PurgeReplicas(const Purge& purge) {
   std::vector<Tablet*> tablets;
   uint64_t rewritten_bytes = 0;
   context_.tablets.VisitTablets([&](Tablet& tablet) {
-    if (tablet.table().table_id() == purge.table_id && !tablet.IsPurged(purge.bounds)) {
-      tablets.push_back(&tablet);
+    if (tablet.table().table_id() == purge.table_id) {
+      if (purge.schema) tablet.UpdateReleasedSchema(*purge.schema);
+      if (!tablet.IsPurged(purge.bounds)) tablets.push_back(&tablet);
     }
     if (tablet.store().IsPurging() && FindPrecondition(tablet, 0) == nullptr) {
       rewritten_bytes += tablet.MeasureDataBytes();

@@ -26,7 +26,8 @@ class PurgeService {
   struct Purge {
     TableId table_id;
     storage::PurgeBounds bounds;
-    uint64_t generation = 0;  // See PurgeServerResponse.
+    schema::SchemaRef schema;  // Null if that of the request is malformed.
+    uint64_t generation = 0;   // See PurgeServerResponse.
     MonotonicTime expiry_time;
     uint64_t round = 0;
     uint64_t download_count = 0;  // At the start of `round`.

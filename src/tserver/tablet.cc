@@ -233,6 +233,16 @@ void Tablet::ReleaseRows() {
   replica_.RequestCheckpoint();
 }
 
+void Tablet::UpdateReleasedSchema(const schema::Schema& table_schema) {
+  if (lifecycle_ != TabletLifecycle::kReleased || table_schema.version() <= schema().version())
+    return;
+  auto table = context_.tables.ApplySchema(*table_, table_schema.encoded());
+  if (!table.ok()) return;
+  table_ = *std::move(table);
+  has_discarded_rows_ = false;  // Until the next snapshot, which opens a store in the new schema.
+  replica_.RequestCheckpoint();
+}
+
 void Tablet::PrepareForPurge(Timestamp timestamp) {
   if (is_sealed()) {
     should_discard_rows_ = true;

@@ -90,6 +90,9 @@ class Tablet final : public replication::StateMachine, private storage::TabletSt
   bool IsPurged(const storage::PurgeBounds& bounds) const {
     return has_discarded_rows_ || store_->GetPurgedBounds().Covers(bounds);
   }
+  // A released parent gets no alterations, so its snapshots would keep the default of a column that
+  // was dropped after its split. Has no effect on other tablets, or if `table_schema` is not later.
+  void UpdateReleasedSchema(const schema::Schema& table_schema);
   // A leader brings its replicas to `timestamp`, and a sealed tablet discards its rows.
   void PrepareForPurge(Timestamp timestamp);
 

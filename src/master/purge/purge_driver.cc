@@ -38,6 +38,7 @@ PurgeDriver::PurgeDriver(MasterContext& context, const proto::PurgeTableRequest&
   request_.set_purge_id(context.runtime.random.GenerateUint64());
   request_.set_table_id(request.table_id());
   request_.set_forgets_deleted_keys(request.forgets_deleted_keys());
+  request_.set_schema(context.catalog.GetTable(TableId(request.table_id())).info.schema());
 }
 
 void PurgeDriver::RunStep() {

@@ -62,6 +62,12 @@ class HostErasure final : public Erasure {
   ErasureProgress Advance() override {
     if (!file_ids_) {
       if (log_.IsErasing()) return {ReleaseLog()};
+      // A release logs the schemas of the released checkpoints again, with any dropped defaults.
+      if (!std::exchange(has_released_log_, true) &&
+          replicas_.dependencies().server_state.common_states().MayHaveUnusedState()) {
+        log_.StartErasure();
+        return {ReleaseLog()};
+      }
       EvacuateExtentFiles();
     }
     std::erase_if(*file_ids_, [&](uint64_t file_id) { return !extent_store_.HasFile(file_id); });
@@ -125,6 +131,7 @@ class HostErasure final : public Erasure {
   std::optional<MonotonicTime> drop_time_;
   std::optional<std::vector<uint64_t>> file_ids_;  // The evacuated ones that still exist.
   ErasureProgress progress_{"syncing its directories"};
+  bool has_released_log_ = false;
   bool is_syncing_ = false;
   CallbackGuard guard_;
 };

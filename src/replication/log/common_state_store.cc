@@ -1,5 +1,7 @@
 #include "replication/log/common_state_store.h"
 
+#include <algorithm>
+
 namespace nyala::replication {
 
 CommonStateStore::CommonStateStore(SharedLog& log,
@@ -30,9 +32,10 @@ CommonStateRef CommonStateStore::FindState(uint64_t id) const {
 }
 
 void CommonStateStore::AppendAllStates() {
-  absl::erase_if(entries_, [&](const auto& entry) {
+  const size_t removed_count = absl::erase_if(entries_, [&](const auto& entry) {
     return entry.second.last_use_offset < log_.file_log().GetStartOffset();
   });
+  if (removed_count != 0) removed_end_offset_ = log_.file_log().GetAppendedOffset();
   for (const auto& [id, entry] : entries_) AppendState(*entry.state);
 }
 
@@ -40,6 +43,14 @@ uint64_t CommonStateStore::CountBytes() const {
   uint64_t byte_count = 0;
   for (const auto& [id, entry] : entries_) byte_count += entry.state->bytes.size();
   return byte_count;
+}
+
+bool CommonStateStore::MayHaveUnusedState() const {
+  const wal::LogOffset start_offset = log_.file_log().GetStartOffset();
+  return removed_end_offset_ > start_offset ||
+         std::ranges::any_of(entries_, [&](const auto& entry) {
+           return entry.second.last_use_offset < start_offset;
+         });
 }
 
 void CommonStateStore::AppendState(const CommonState& state) {

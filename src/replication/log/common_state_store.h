@@ -22,6 +22,8 @@ class CommonStateStore {
   // Logs every state that is still needed, so that its earlier record can be released.
   void AppendAllStates();
   uint64_t CountBytes() const;
+  // Whether the log may have a state to which none of its checkpoints refers.
+  bool MayHaveUnusedState() const;
 
  private:
   struct Entry {
@@ -33,6 +35,7 @@ class CommonStateStore {
 
   SharedLog& log_;
   absl::btree_map<uint64_t, Entry> entries_;
+  wal::LogOffset removed_end_offset_ = 0;  // The records of all removed entries precede it.
 };
 
 }  // namespace nyala::replication

@@ -230,6 +230,37 @@ TEST_F(PurgeTest, ErasesTheSegmentsThatChildrenInherit) {
   EXPECT_EQ(ScanVersions().value(), MakePairs(0, kRowCount, 2));
 }
 
+TEST_F(PurgeTest, ErasesADroppedDefaultThatACheckpointHad) {
+  CreateFilledTable();
+  Column column = MakeColumn("secret", TypeKind::kBinary);
+  column.default_bytes = MakeValue(0, 9);
+  ASSERT_THAT(client().AlterTable({.columns = {.add_columns = {column}}}), IsOk());
+  ASSERT_THAT(Purge(), IsOk());  // Takes a checkpoint of each replica.
+  ASSERT_THAT(client().AlterTable({.columns = {.drop_columns = {"secret"}}}), IsOk());
+  ASSERT_THAT(Purge(), IsOk());
+  CutPowerOfTabletServers();
+  EXPECT_THAT(FindFiles(9), Each(HasSubstr("master")));
+}
+
+TEST_F(PurgeTest, ErasesADroppedDefaultFromTheParentOfASplit) {
+  CreateFilledTable();
+  Column column = MakeColumn("secret", TypeKind::kBinary);
+  column.default_bytes = MakeValue(0, 9);
+  ASSERT_THAT(client().AlterTable({.columns = {.add_columns = {column}}}), IsOk());
+  const Pending<absl::Status> split;
+  client().core().SplitTablets(client().table(), {{int64_t{20}, std::string()}}, 60s,
+                               split.MakeCallback());
+  ASSERT_THAT(split.Await(world()), IsOk());
+  ASSERT_THAT(client().AlterTable({.columns = {.drop_columns = {"secret"}}}), IsOk());
+  ASSERT_THAT(FindFiles(9), Contains(HasSubstr("tserver")));
+  ASSERT_THAT(Purge(), IsOk());
+  CutPowerOfTabletServers();
+  EXPECT_THAT(FindFiles(9), Each(HasSubstr("master")));
+  EXPECT_EQ(ScanVersions().value(), MakePairs(0, kRowCount, 1));
+  world().RunFor(10s);
+  EXPECT_TRUE(client().CheckCluster().is_healthy);
+}
+
 TEST_F(PurgeTest, RewritesFilesThatOtherTablesShare) {
   TestClient& other = AddClient();
   TableDefinition definition = DefineHashTable();
