@@ -255,7 +255,7 @@ def test_incremental_backup_ignores_a_base_whose_tablet_ids_were_reused(
     split_at_ids(table, [300])
     undone_ids = [each["tablet_id"] for each in table.list_tablets()]
     client = cluster.connect()
-    plan_backup(client, archive)
+    base_timestamp = plan_backup(client, archive).timestamp
     create_backup(client, archive)
     cluster.stop()
     for process in cluster.list_processes():
@@ -267,6 +267,8 @@ def test_incremental_backup_ignores_a_base_whose_tablet_ids_were_reused(
     table = client.open_table("rows")
     split_at_ids(table, [700])
     assert [each["tablet_id"] for each in table.list_tablets()] == undone_ids
+    # The clocks of the restored servers may be behind the base's snapshot.
+    wait_until(lambda: table.get_snapshot_timestamp() > base_timestamp)
     table.update([{"id": key, "count": -1} for key in range(400, 600)], TIMEOUT)
     plan_backup(client, archive)
     backup = create_backup(client, archive)
