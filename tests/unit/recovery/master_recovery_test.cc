@@ -93,6 +93,8 @@ TEST_F(ThreeServerRecoveryTest, StaleReplicasReviveNoRangeAndNoTable) {
   EXPECT_THAT(findings, Not(Contains(HasSubstr("was created"))));
   EXPECT_THAT(findings, Contains(HasSubstr("0 added and 1 dropped ranges")));
   EXPECT_EQ(ScanByName("events").value(), MakePairs(0, 100));
+  // The new leader master may be transferring a leadership to the restarted server.
+  if (client().CheckCluster().state == HealthState::kRebalancing) world().RunFor(500ms);
   EXPECT_THAT(client().CheckCluster().problems, testing::IsEmpty());
 }
 
