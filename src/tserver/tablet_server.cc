@@ -107,7 +107,7 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
     purge_service_.OnReplicaChanged(tablet_id);
   }
 
-  proto::MasterList GetMasterList() const override { return reporter_->master_list(); }
+  proto::MasterList GetMasterList() const override { return reporter_->GetMasterList(); }
 
   absl::StatusOr<replication::CommonStateRef> UpdateRecoveredState(
       replication::CommonStateRef state, const proto::RecoverReplicasRequest& request) override {

@@ -1,6 +1,7 @@
 #include "client/admin/master_recovery.h"
 
 #include <algorithm>
+#include <optional>
 #include <set>
 
 #include "absl/strings/str_cat.h"
@@ -83,6 +84,25 @@ class MasterRecovery : public std::enable_shared_from_this<MasterRecovery> {
     return true;
   }
 
+  // Returns the index of a member of a recovered group that has only some of the listed masters,
+  // and no other.
+  std::optional<size_t> FindUnfinishedGroup() const {
+    const auto is_listed = [this](const proto::Member& member) {
+      return std::ranges::count(surveys_, member.server_id(), &Response::server_id) != 0;
+    };
+    for (size_t index = 0; index < surveys_.size(); ++index) {
+      const Response& survey = surveys_[index];
+      const auto& members = survey.configuration().members();
+      const size_t voter_count =
+          std::ranges::count(members, proto::Member::VOTER, &proto::Member::role);
+      if (survey.is_recovered() && HasMajority(survey.configuration()) &&
+          voter_count < surveys_.size() && std::ranges::all_of(members, is_listed)) {
+        return index;
+      }
+    }
+    return std::nullopt;
+  }
+
   absl::StatusOr<size_t> ChooseSource() const {
     std::set<uint64_t> cluster_ids;
     for (const Response& survey : surveys_) {
@@ -108,6 +128,13 @@ class MasterRecovery : public std::enable_shared_from_this<MasterRecovery> {
   }
 
   void TakeNextStep() {
+    if (const std::optional<size_t> index = FindUnfinishedGroup()) {
+      return on_done_(MasterRecoveryResult{
+          addresses_[*index],
+          surveys_[*index].copy().commit_timestamp(),
+          {"an earlier run has already rebuilt the group, so the other masters only remain to be "
+           "added; the findings of that run are in the log of the master that it chose"}});
+    }
     const absl::StatusOr<size_t> source = ChooseSource();
     if (!source.ok()) return on_done_(source.status());
     const auto finish = [this, index = *source](const Response& response) {

@@ -213,7 +213,7 @@ void MasterClient::DiscoverCluster(const Attempt& attempt, const rpc::CallOption
         } else if (cluster_id) {
           if (is_deciding) {
             context_.set_cluster_id(cluster_id);
-            list_tracker_.Start(address, status.master_list());
+            list_tracker_.Start(address, status);
           }
           // A server also reports the initial level while a new cluster has none.
           if (const FeatureLevel level = status.info().synced_feature_level();

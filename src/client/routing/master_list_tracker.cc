@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "proto/replication.pb.h"
-
 namespace nyala::client {
 namespace {
 
@@ -15,8 +13,10 @@ constexpr size_t kMaxAskedTabletServerCount = 3;
 
 }  // namespace
 
-void MasterListTracker::Start(const std::string& address, const proto::MasterList& list) {
-  list_ = list;
+void MasterListTracker::Start(const std::string& address,
+                              const proto::GetServerStatusResponse& status) {
+  list_ = status.master_list();
+  master_epoch_ = status.master_epoch();
   polled_address_ = address;
   SchedulePoll();
 }
@@ -60,7 +60,11 @@ void MasterListTracker::FetchList(const std::string& address, bool is_master, bo
           return;
         }
         const proto::MasterList& list = reply->message.master_list();
-        if (list.configuration_index() < list_.configuration_index()) return;
+        if (std::pair(reply->message.master_epoch(), list.configuration_index()) <
+            std::pair(master_epoch_, list_.configuration_index())) {
+          return;
+        }
+        master_epoch_ = reply->message.master_epoch();
         list_ = list;
         polled_address_ = is_master ? address : list.member_addresses(0);
       });

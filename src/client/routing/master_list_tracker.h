@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "client/core_context.h"
-#include "proto/common.pb.h"
+#include "proto/replication.pb.h"
 
 namespace nyala::client {
 
@@ -19,7 +19,7 @@ class MasterListTracker {
 
   // Called once, with the answer of the master at `address` that decided the client's cluster. A
   // client with cached locations calls no master, so the tracker polls one from then on.
-  void Start(const std::string& address, const proto::MasterList& list);
+  void Start(const std::string& address, const proto::GetServerStatusResponse& status);
 
   // Asks all known masters and some tablet servers. Limits its own rate.
   void RefreshList();
@@ -34,6 +34,7 @@ class MasterListTracker {
   CoreContext& context_;
   AddressLister list_tablet_servers_;
   proto::MasterList list_;
+  Timestamp master_epoch_ = 0;  // Of `list_`.
   std::string polled_address_;
   size_t tablet_server_index_ = 0;
   MonotonicTime next_refresh_time_ = MonotonicTime::min();

@@ -31,6 +31,7 @@ absl::StatusOr<Response> SurveyCopies(replication::Host& host) {
     response.set_has_leader(static_cast<bool>(replica->GetLeaderId()));
     *response.mutable_copy() = host.SummarizeReplica(kCatalogTabletId);
     *response.mutable_configuration() = response.copy().configuration();
+    response.set_is_recovered(host.GetMasterEpoch() != 0);
   }
   for (const proto::QuarantinedDirectory& directory : host.GetQuarantine().GetDirectories()) {
     if (directory.cluster_id() == 0) continue;
@@ -299,6 +300,9 @@ class CatalogRebuild : public std::enable_shared_from_this<CatalogRebuild> {
     context_.runtime.logger.LogWarning(
         "An operator rebuilt the master group from %s. DDL after its index %d may be lost",
         response_.directory_name(), response_.copy().last_index());
+    for (const std::string& finding : response_.findings()) {
+      context_.runtime.logger.LogWarning("Finding of the recovery: %s", finding);
+    }
     // The group must also follow those that earlier recoveries have founded from the same copy.
     proto::QuarantinedReplica origin = response_.copy();
     origin.set_last_term(std::max(origin.last_term(), first_unused_number_));

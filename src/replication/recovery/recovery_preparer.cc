@@ -21,6 +21,8 @@ constexpr Duration kPollInterval = 10ms;
 
 absl::StatusOr<std::shared_ptr<const void>> RecoveryPreparer::AdmitRequest(
     const proto::RecoverReplicasRequest& request) {
+  const Timestamp epoch = replicas_.dependencies().server_state.master_epoch();
+  if (std::exchange(master_epoch_, epoch) != epoch) min_catalog_index_ = 0;
   // Masters of release 0.3.0 set neither field. The boot ID makes a revocation outlast a restart.
   if (request.catalog_index() != 0 &&
       (request.catalog_index() < min_catalog_index_ ||

@@ -41,6 +41,7 @@ class RecoveryPreparer {
   ReplicaSet& replicas_;
   ReplicaRetainer& retainer_;
   LogIndex min_catalog_index_ = 0;
+  Timestamp master_epoch_ = 0;  // Of that index. A recovered catalog may have lower indexes.
   std::weak_ptr<const void> running_recoveries_;
   // The end of each verification, or nullopt while it runs.
   std::map<VerificationKey, std::optional<MonotonicTime>> verification_times_;

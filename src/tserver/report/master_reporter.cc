@@ -93,6 +93,10 @@ std::vector<std::string> MasterReporter::ListReachableMasters() const {
   return addresses;
 }
 
+proto::MasterList MasterReporter::GetMasterList() const {
+  return master_list_epoch_ == host_.GetMasterEpoch() ? master_list_ : proto::MasterList();
+}
+
 // One timer serves all masters, so an idle server wakes once per interval.
 void MasterReporter::OnHeartbeatTimer() {
   for (const LinkRef& link : links_) link->is_heartbeat_due = true;
@@ -338,7 +342,8 @@ void MasterReporter::OnResponse(Link& link, const proto::HeartbeatResponse& resp
     }
   }
   if (!link.listed_addresses.empty() &&
-      response.master_configuration_index() >= master_list_.configuration_index()) {
+      response.master_configuration_index() >= GetMasterList().configuration_index()) {
+    master_list_epoch_ = host_.GetMasterEpoch();
     master_list_.set_configuration_index(response.master_configuration_index());
     master_list_.mutable_member_addresses()->Assign(link.listed_addresses.begin(),
                                                     link.listed_addresses.end());

@@ -46,7 +46,7 @@ class MasterReporter {
 
   std::string FindReachableMaster() const;  // Empty if there is none.
   std::vector<std::string> ListReachableMasters() const;
-  const proto::MasterList& master_list() const { return master_list_; }  // The latest one.
+  proto::MasterList GetMasterList() const;  // The latest one of the current master epoch.
 
  private:
   // The connection to one master address.
@@ -102,6 +102,7 @@ class MasterReporter {
   absl::btree_set<uint64_t> banned_master_ids_;
   rpc::ClusterVote cluster_vote_{options_.master_addresses};  // Until the server has a cluster.
   proto::MasterList master_list_;
+  Timestamp master_list_epoch_ = 0;
   const MonotonicTime start_time_ = runtime_.clock.GetMonotonicTime();
   Timer heartbeat_timer_;
   Timer report_timer_;

@@ -40,7 +40,7 @@ class ResentDdlTest : public SimulatedClusterFixture {
   }
 
   TestClient* sender_ = nullptr;
-  const Pending<absl::Status> outcome_;
+  Pending<absl::Status> outcome_;
 };
 
 TEST_F(ResentDdlTest, DropSparesTheTableThatHasTakenTheName) {

@@ -94,6 +94,30 @@ TEST(CatalogRecoveryTest, AdoptedTableIsRepairedAlteredAndDroppedLikeAnyOther) {
   EXPECT_TRUE(cluster.PollUntil([&] { return CountReplicas(cluster) == 0; }));
 }
 
+TEST(CatalogRecoveryTest, SurvivorComparesCatalogIndexesOnlyWithinAnEpoch) {
+  TestCluster cluster(3);
+  cluster.InitializeCluster();
+  for (TestServer& master : cluster.masters) master.node.Crash(CrashKind::kKill);
+  const TestServer& survivor = cluster.tservers[0];
+  const auto prepare_recovery = [&](Timestamp epoch, LogIndex catalog_index) {
+    proto::CommandHeader header;
+    header.set_master_epoch(epoch);
+    proto::RecoverReplicasRequest request;
+    EXPECT_TRUE(request.ParseFromString(header.SerializeAsString()));
+    request.set_boot_id(survivor.GetHost().GetBootId().value());
+    request.set_catalog_index(catalog_index);
+    return cluster
+        .CallServer<proto::RecoverReplicasResponse>(survivor, proto::METHOD_RECOVER_REPLICAS,
+                                                    request)
+        .status()
+        .code();
+  };
+  EXPECT_EQ(prepare_recovery(1, 100), absl::StatusCode::kOk);
+  EXPECT_EQ(prepare_recovery(2, 50), absl::StatusCode::kOk);
+  EXPECT_EQ(prepare_recovery(2, 40), absl::StatusCode::kAborted);
+  EXPECT_EQ(prepare_recovery(1, 200), absl::StatusCode::kFailedPrecondition);
+}
+
 TEST(CatalogRecoveryTest, MastersThatOnlyTheTabletServersKnowPreventARecovery) {
   TestCluster cluster(3);
   cluster.InitializeCluster();
