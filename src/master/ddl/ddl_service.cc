@@ -42,7 +42,8 @@ void DdlService::AddCall(DdlRequest request, rpc::ServerCallPtr call) {
     return;
   }
   call->RespondPartially(proto::EncodedMessage());  // Tells the client that a leader has the call.
-  waiting_calls_.push_back({request_id, std::move(request), std::move(call)});
+  waiting_calls_.push_back({request_id, std::move(request), std::move(call), /*policy_version=*/{},
+                            started_epoch_check_ + 1});
   context_.request_step();
 }
 
@@ -90,11 +91,39 @@ void DdlService::RedirectCalls() {
   waiting_calls_.clear();
 }
 
+// A recovery tells every tablet server, so one answer suffices. A heartbeat is no proof, since it
+// may have waited in the socket of a paused master.
+void DdlService::StartEpochCheck(const WaitingCall& waiting) {
+  constexpr size_t kAskedServerCount = 3;
+  const Duration now = context_.view.running_time();
+  if (started_epoch_check_ >= waiting.epoch_check && now < epoch_check_retry_time_) return;
+  epoch_check_retry_time_ = now + context_.options.tick_interval;
+  const uint64_t check = ++started_epoch_check_;
+  std::vector<ServerId> live_ids;
+  for (const auto& [server_id, server] : context_.view.servers()) {
+    if (server.IsLive()) live_ids.push_back(server_id);
+  }
+  for (size_t index = 0; index < std::min(kAskedServerCount, live_ids.size()); ++index) {
+    context_.CallTabletServer<proto::GetServerStatusResponse>(
+        live_ids[(check * kAskedServerCount + index) % live_ids.size()],
+        proto::METHOD_GET_SERVER_STATUS, proto::GetServerStatusRequest(),
+        guard_.Wrap([this, check](const auto& reply) {
+          if (!reply.ok()) return;
+          const Timestamp epoch = reply->message.master_epoch();
+          if (epoch > context_.catalog.recovery_timestamp()) {
+            return context_.host.RaiseMasterEpoch(epoch);
+          }
+          passed_epoch_check_ = std::max(passed_epoch_check_, check);
+          context_.request_step();
+        }));
+  }
+}
+
 void DdlService::DecideRequest(const WaitingCall& waiting) {
   // A rename may need no tablet server, but only those know whether this group has been replaced.
   if (std::holds_alternative<proto::AlterTableRequest>(waiting.request) &&
-      context_.catalog.tablets().size() > 0 && !context_.view.HasLiveServer()) {
-    return;
+      context_.catalog.tablets().size() > 0 && passed_epoch_check_ < waiting.epoch_check) {
+    return StartEpochCheck(waiting);
   }
   const DdlEnvironment environment = GetEnvironment();
   OperationPlan plan = std::visit(

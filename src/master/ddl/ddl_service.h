@@ -42,11 +42,13 @@ class DdlService {
     DdlRequest request;
     rpc::ServerCallPtr call;
     std::optional<Timestamp> policy_version;  // One that has the table's new name.
+    uint64_t epoch_check = 0;  // The first check that starts after the call's arrival.
   };
 
   DdlEnvironment GetEnvironment() const;
   void RollRanges();
   void DecideRequest(const WaitingCall& waiting);
+  void StartEpochCheck(const WaitingCall& waiting);
   void RespondWithOutcome(const WaitingCall& waiting, const proto::RequestRecord& record) const;
 
   MasterContext& context_;
@@ -54,6 +56,10 @@ class DdlService {
   RangeRoller range_roller_;
   std::list<WaitingCall> waiting_calls_;
   LogIndex& decision_index_;
+  uint64_t started_epoch_check_ = 0;
+  uint64_t passed_epoch_check_ = 0;
+  Duration epoch_check_retry_time_{};
+  CallbackGuard guard_;
 };
 
 }  // namespace nyala::master

@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <array>
+
 #include "proto/quarantine.pb.h"
 #include "proto/tserver_admin.pb.h"
 #include "unit/master/model/table_requests.h"
@@ -40,6 +42,18 @@ class FormerMastersTest : public ::testing::Test {
     }
   }
 
+  void ExpectNoAcknowledgedRename() {
+    proto::AlterTableRequest request;
+    request.set_request_id(1);
+    request.set_table_id(table_.table_id());
+    request.set_new_name("b");
+    for (const int index : {1, 2}) {
+      const auto response = cluster_.CallServer<proto::AlterTableResponse>(
+          cluster_.masters[index], proto::METHOD_ALTER_TABLE, request);
+      EXPECT_TRUE(!response.ok() || response->has_error());
+    }
+  }
+
   void ExpectQuarantinedCatalogs() {
     cluster_.world.RunFor(5s);
     for (const int index : {1, 2}) {
@@ -63,17 +77,24 @@ TEST_F(FormerMastersTest, ResumedMastersQuarantineTheirCatalog) {
 TEST_F(FormerMastersTest, IsolatedMastersAcknowledgeNoRenameAndQuarantineTheirCatalogLater) {
   IsolateFormerMasters();
   RecoverFirstMaster();
-  proto::AlterTableRequest request;
-  request.set_request_id(1);
-  request.set_table_id(table_.table_id());
-  request.set_new_name("b");
-  for (const int index : {1, 2}) {
-    const auto response = cluster_.CallServer<proto::AlterTableResponse>(
-        cluster_.masters[index], proto::METHOD_ALTER_TABLE, request);
-    EXPECT_TRUE(!response.ok() || response->has_error());
-  }
+  ExpectNoAcknowledgedRename();
   cluster_.world.network().Heal();
   ExpectQuarantinedCatalogs();
+}
+
+TEST_F(FormerMastersTest, ResumedMastersBehindAPartitionAcknowledgeNoRename) {
+  for (const int index : {1, 2}) cluster_.masters[index].node.Pause();
+  IsolateFormerMasters();
+  RecoverFirstMaster();
+  for (const int index : {1, 2}) cluster_.masters[index].node.Resume();
+  // Their view, which does not count the pause, still has live tablet servers.
+  cluster_.WaitUntil([&] {
+    return std::ranges::any_of(std::array{1, 2}, [&](int index) {
+      return cluster_.masters[index].GetHost().FindReplica(kCatalogTabletId)->IsReadyLeader() &&
+             cluster_.masters[index].GetHost().IsActive();
+    });
+  });
+  ExpectNoAcknowledgedRename();
 }
 
 TEST_F(FormerMastersTest, RestartedTabletServerRefusesACommandOfTheFormerEpoch) {
