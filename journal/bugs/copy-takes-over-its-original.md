@@ -11,10 +11,13 @@ then quarantined their current data, and the copy's servers took their replicas.
 Such a master also gives no command or client an address from the catalog until that server has sent it a heartbeat. That lasts across restarts, until all
 of the catalog's servers have done so.
 
+**Missed at first,** and found by a second tester. The replay of a configuration entry restored a learner's address, so a relocated server ignores those. A missing
+witness's empty address counted as another machine, and became the sole witness of a cluster on one host.
+
 **Rejected, without a trial.** A new cluster ID, derived from `--masters`, would split a cluster that has really moved if two servers spell the list differently.
 
 **Tests.** `CopiedClusterTest`.
 
 **Cost.** A server that moves while all masters move cannot start without them.
 
-**Open.** The copy keeps the cluster ID, so a list with masters of both is not detected. A master that is added to the copy trusts the catalog's addresses.
+**Open.** A server that does not return after such a move has no address, so commands cannot name it. The copy keeps the cluster ID, so a list with masters of both is not detected. A master that is added to the copy trusts the catalog's addresses.

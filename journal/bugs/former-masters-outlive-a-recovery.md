@@ -10,7 +10,7 @@ the other's witnesses, and a confirmed boot ignores a contradiction.
 
 **Fix.** The catalog's recovery timestamp is the master epoch. A recovery stores it on every tablet server before the new group exists. `RpcServer` checks it for every
 method of `IsMasterCommand()`. Heartbeats, witness responses and status responses carry it, and a master whose catalog has a lower one quarantines its data.
-An alteration first asks a tablet server for its epoch, since a rename may need none, and only they know of the recovery.
+An alteration without columns or ranges first asks a tablet server for its epoch, since a rename may need none, and only they know of the recovery.
 
 **Wrong guess.** At first it waited only for a live tablet server. A second tester resumed the masters behind a partition, where their view still had live ones.
 
@@ -19,6 +19,6 @@ be malformed for release 0.5.0; a Protobuf field is ignored. The leader's term i
 
 **Tests.** `FormerMastersTest`.
 
-**Cost.** One more sync on each tablet server in a recovery, after which the former group cannot return even if the recovery is interrupted. One more round trip for each alteration, and no rename while all tablet servers are down.
+**Cost.** One more sync on each tablet server in a recovery, after which the former group cannot return even if the recovery is interrupted. One more round trip for each such alteration, and no rename while all tablet servers are down.
 
 **Open.** A former majority that reaches no other server still answers reads of its catalog. It cannot tell that from an outage of all tablet servers.

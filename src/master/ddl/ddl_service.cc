@@ -121,7 +121,9 @@ void DdlService::StartEpochCheck(const WaitingCall& waiting) {
 
 void DdlService::DecideRequest(const WaitingCall& waiting) {
   // A rename may need no tablet server, but only those know whether this group has been replaced.
-  if (std::holds_alternative<proto::AlterTableRequest>(waiting.request) &&
+  const auto* alteration = std::get_if<proto::AlterTableRequest>(&waiting.request);
+  if (alteration != nullptr && alteration->schema_alteration().empty() &&
+      alteration->add_ranges().empty() && alteration->drop_ranges().empty() &&
       context_.catalog.tablets().size() > 0 && passed_epoch_check_ < waiting.epoch_check) {
     return StartEpochCheck(waiting);
   }

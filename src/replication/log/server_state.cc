@@ -82,7 +82,7 @@ void ServerState::ForgetAddresses() {
   for (const auto& [server_id, address] : std::exchange(addresses_, {})) {
     forgotten_ids_.push_back(server_id);
   }
-  identity_.set_is_relocated(is_master());
+  identity_.set_is_relocated(true);
 }
 
 void ServerState::FinishRelocation() {

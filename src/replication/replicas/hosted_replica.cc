@@ -293,6 +293,8 @@ void HostedReplica::FinishStagedCommands(StagedCommands& commands) {
 
 // A later leader may never have heard from the learner, and no master may be there to ask.
 void HostedReplica::LearnAddressOfLearner(std::string_view configuration_entry) {
+  // The entry may precede the relocation, and name a server of the original cluster.
+  if (dependencies_.server_state.identity().is_relocated()) return;
   ByteReader reader(configuration_entry);
   const raft::Configuration configuration = raft::DecodeConfiguration(reader);
   if (const raft::Member* learner = configuration.FindLearner()) {

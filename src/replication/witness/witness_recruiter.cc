@@ -269,9 +269,10 @@ void WitnessRecruiter::FinishProbes() {
                             .failure_duration = Duration::max()});
     }
   }
+  // A relocation has erased the address of a missing witness, which would count as another machine.
   std::erase_if(candidates, [&](const WitnessCandidate& candidate) {
     return candidate.server_id == server_state_.server_id() || candidate.is_leaving ||
-           publisher_.IsLeaving(candidate.server_id);
+           publisher_.IsLeaving(candidate.server_id) || candidate.address.empty();
   });
   // In the order of their answers, all servers would choose the same few.
   std::ranges::stable_sort(candidates, {}, [&](const WitnessCandidate& candidate) {

@@ -15,6 +15,8 @@ class CopiedClusterTest : public ::testing::Test {
     cluster_.InitializeCluster();
     EXPECT_TRUE(cluster_.CreateTable(MakeCreateRequest("a", 4)).ok());
     cluster_.world.RunFor(5s);
+    cluster_.tservers[0].RestartWithEmptyDisk();  // The repair logs the addresses of learners.
+    cluster_.world.RunFor(20s);
     for (auto* servers : {&cluster_.masters, &cluster_.tservers}) {
       for (TestServer& server : *servers) {
         original_ids_.push_back(server.GetHost().GetServerId());
