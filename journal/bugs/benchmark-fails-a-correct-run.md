@@ -15,6 +15,7 @@ rightly gives `degraded`. The runner had always waited through those verdicts, u
 
 **Fix.** A run needs one healthy verdict that has compared every tablet, within `recovery_timeout`, like
 `nyala cluster check --checksum --wait`. A mismatch is final. The error now has the findings.
+A review showed that a cluster which keeps failing after its repair would then pass, so the second verdict worse than `rebalancing` is final too.
 
 **Test.** tests/python/test_bench_runner.py.
 

@@ -11,3 +11,7 @@ Sessions use those and the operator's addresses. A repeated `replication create`
 
 **Tests.** `StandbyTest.StandbyLearnsTheMastersOfItsSource` and `RepeatedCreationReplacesTheAddressesOfTheSource`.
 **Cost.** The addresses are in each report.
+
+**The first fix was incomplete.** A client now chooses its cluster by a majority of its addresses, and the removed masters voted against the source.
+The first script passed only because its new master still listed the removed one. A replicator knows its source's cluster ID, so one master with
+that ID now suffices (`CoreOptions::known_cluster_id`).

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/units.h"
 #include "rpc/rpc_client.h"
 
@@ -12,6 +13,8 @@ namespace nyala::client {
 
 struct CoreOptions {
   std::vector<std::string> master_addresses;
+  // Unless zero, one master of this cluster suffices, without a majority of `master_addresses`.
+  ClusterId known_cluster_id{};
   rpc::RpcClientOptions rpc{.max_transfer_delay = 5s};
 
   // The wait for one attempt on a server that still answers pings, without the time for which its

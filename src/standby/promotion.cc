@@ -112,7 +112,8 @@ void Promotion::HandleStatus(const proto::StandbyStatus& table) {
     });
   }
   if (!source_) {
-    source_.emplace(runtime_, standby_options_.MakeSourceOptions(ListSourceMasters(state)));
+    source_.emplace(runtime_, standby_options_.MakeSourceOptions(
+                                  ListSourceMasters(state), ClusterId(state.source_cluster_id())));
     return OpenSourceTable(*source_, state, standby_options_.call_timeout,
                            failures_.Then([this] { PollTable(); }));
   }

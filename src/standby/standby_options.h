@@ -12,9 +12,11 @@
 namespace nyala::standby {
 
 struct StandbyOptions {
-  client::CoreOptions MakeSourceOptions(std::vector<std::string> source_masters) const {
+  client::CoreOptions MakeSourceOptions(std::vector<std::string> source_masters,
+                                        ClusterId source_cluster_id = {}) const {
     client::CoreOptions source = client;
     source.master_addresses = std::move(source_masters);
+    source.known_cluster_id = source_cluster_id;
     return source;
   }
 

@@ -12,7 +12,8 @@ TableReplication::TableReplication(const Runtime& runtime, const StandbyOptions&
       table_name_(table.table_name()),
       failures_([this](const absl::Status& status) { HandleFailure(status); }),
       session_(runtime, options, failures_),
-      source_(runtime, options.MakeSourceOptions(ListSourceMasters(table.state()))),
+      source_(runtime, options.MakeSourceOptions(ListSourceMasters(table.state()),
+                                                 ClusterId(table.state().source_cluster_id()))),
       copy_(options, failures_, source_, session_, progress_),
       applier_(options, failures_, source_, session_, progress_),
       report_timer_(runtime.executor) {

@@ -52,3 +52,9 @@ def test_problem_that_outlasts_the_recovery_timeout_is_the_result(verdict, tmp_p
 def test_mismatch_is_final(tmp_path):
     verdict = build_verdict("degraded", ["the replicas of 1 tablets differ"], mismatch_count=1)
     assert compare_checksums([verdict, HEALTHY], tmp_path) == verdict
+
+
+def test_second_outage_after_a_healthy_verdict_is_final(tmp_path):
+    moving, *_, degraded, unavailable = UNHEALTHY_VERDICTS
+    assert compare_checksums([moving, degraded, moving, HEALTHY], tmp_path) == HEALTHY
+    assert compare_checksums([degraded, moving, unavailable, HEALTHY], tmp_path) == unavailable

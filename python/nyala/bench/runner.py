@@ -273,14 +273,17 @@ class Runner:
         """Like `nyala cluster check --checksum --wait`, with recovery_timeout. A mismatch is final.
 
         A move, a change of witnesses or a stall of one server can follow any healthy verdict.
+        A second verdict worse than `rebalancing` is final too: the cluster is then unstable.
         """
         deadline = time.monotonic() + self._workload.recovery_timeout
+        stall_count = 0
         while True:
             self._wait_until_healthy(deadline)
             health = self._cluster.check_health(checksum=True)
             if health["healthy"] or health.get("checksum_mismatch_count"):
                 return health
-            if time.monotonic() >= deadline:
+            stall_count += health["state"] != "rebalancing"
+            if stall_count > 1 or time.monotonic() >= deadline:
                 return health
 
     def _restart_cluster(self) -> float:

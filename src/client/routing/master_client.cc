@@ -197,8 +197,9 @@ void MasterClient::DiscoverCluster(const Attempt& attempt, const rpc::CallOption
         if (!reply.ok() || attempt.call->is_finished) return;
         const Response& status = reply->message;
         const ClusterId cluster_id(status.is_master() ? status.cluster_id() : 0);
-        const ClusterId chosen_id =
-            context_.cluster_id() ? context_.cluster_id() : cluster_vote_.FindMajority();
+        const bool is_known = cluster_id && cluster_id == context_.options().known_cluster_id;
+        const ClusterId voted_id = is_known ? cluster_id : cluster_vote_.FindMajority();
+        const ClusterId chosen_id = context_.cluster_id() ? context_.cluster_id() : voted_id;
         // The answer to an earlier attempt may complete the majority.
         const bool is_deciding = cluster_id && cluster_id == chosen_id && !context_.cluster_id();
         if (!is_accepted && !is_deciding) return;

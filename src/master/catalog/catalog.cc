@@ -430,7 +430,14 @@ void Catalog::AdvanceStandbyCounter(const proto::AdvanceStandbyCounterRequest& r
   std::vector<proto::StandbyCounter>& counters = table->second.standby_counters;
   std::erase_if(counters,
                 [&](const auto& each) { return each.standby_id() == request.standby_id(); });
-  if (counters.size() >= kMaxStandbyCounterCount) counters.erase(counters.begin());
+  if (counters.size() >= kMaxStandbyCounterCount) {
+    // A refused creation leaves a counter at 1. Such counters may take only half of the list.
+    const auto get_value = &proto::StandbyCounter::value;
+    const size_t unused_count = std::ranges::count(counters, uint64_t{1}, get_value);
+    counters.erase(2 * unused_count >= kMaxStandbyCounterCount
+                       ? std::ranges::find(counters, uint64_t{1}, get_value)
+                       : counters.begin());
+  }
   proto::StandbyCounter& counter = counters.emplace_back();
   counter.set_standby_id(request.standby_id());
   counter.set_value(value + 1);

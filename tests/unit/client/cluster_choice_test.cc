@@ -85,6 +85,14 @@ TEST_F(ClusterChoiceTest, ClientRefusesAForeignMasterWhileTheOthersAreDown) {
               HasError(StatusCode::kUnavailable, "no cluster has a majority"));
 }
 
+TEST_F(ClusterChoiceTest, ClientWithAKnownClusterIdNeedsNoMajority) {
+  const ClusterId cluster_id(client().CheckCluster().status.cluster_id);
+  CoreOptions options{.master_addresses = {"removed1:7051", "removed2:7051", "master1:7051"}};
+  EXPECT_THAT(AddClient(options).OpenTable(), HasError(StatusCode::kUnavailable, "majority"));
+  options.known_cluster_id = cluster_id;
+  EXPECT_THAT(AddClient(options).OpenTable(), IsOk());
+}
+
 TEST_F(ClusterChoiceTest, ClientRefusesATie) {
   EXPECT_THAT(AddClient({.master_addresses = {"foreign:7051", "master1:7051"}}).OpenTable(),
               HasError(StatusCode::kFailedPrecondition, "foreign:7051 belongs to cluster"));

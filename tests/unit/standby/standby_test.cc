@@ -689,8 +689,9 @@ TEST_F(StandbyTest, RecoveryOfTheSourcesMastersIsNoDropOfARange) {
 TEST_F(StandbyTest, ReadsNeedTheFirstCheckpoint) {
   CreateReplication(DefineHashTable(), MakePairs(0, 10));
   const auto get_row = [&] {
-    return sites_.Run<absl::StatusOr<GetResult>>(
-        [&](auto on_done) { sites_.standby().core->GetRows(*standby_, {{int64_t{1}}}, 60s, on_done); });
+    return sites_.Run<absl::StatusOr<GetResult>>([&](auto on_done) {
+      sites_.standby().core->GetRows(*standby_, {{int64_t{1}}}, 60s, on_done);
+    });
   };
   const auto is_refused = HasError(StatusCode::kFailedPrecondition, "no complete copy");
   EXPECT_THAT(sites_.Scan(sites_.standby(), *standby_), is_refused);
@@ -749,6 +750,18 @@ TEST_F(StandbyTest, RepeatedCreationReplacesTheAddressesOfTheSource) {
               testing::ElementsAreArray(addresses));
   WriteSource(MakePairs(10, 20));
   ASSERT_THAT(sites_.Promote({"events"}), IsOk());
+  EXPECT_EQ(ScanStandby(), MakePairs(0, 20));
+}
+
+TEST_F(StandbyTest, RefusedCreationsDoNotEvictTheCounterOfAStandby) {
+  StartReplication(DefineHashTable(), MakePairs(0, 10));
+  replicator().Crash(CrashKind::kKill);
+  for (int index = 0; index < 70; ++index) {
+    ASSERT_THAT(sites_.CreateReplication("events"), HasError(StatusCode::kAlreadyExists, "events"));
+  }
+  WriteSource(MakePairs(10, 20));
+  replicator().Start();
+  EXPECT_TRUE(sites_.WaitForCheckpoints(60s));
   EXPECT_EQ(ScanStandby(), MakePairs(0, 20));
 }
 
