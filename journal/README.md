@@ -160,6 +160,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Concurrent bulk inserts deposed their leader](bugs/bulk-inserts-depose-leader.md)
 - [A comma in the first quoted name counted as padding](bugs/byte-order-mark-strips-cell-spaces.md)
 - [A C or Java condition was read in the units of a dropped column](bugs/c-scan-stale-condition.md)
+- [`cluster recover` never succeeded after repeated recoveries of the masters](bugs/chained-master-recoveries-outrun-the-clock.md)
 - [`nyala table changes` spelled a dropped range's bounds unlike its rows](bugs/changes-command-misspells-dropped-range.md)
 - [`cluster check` passed although two masters were full](bugs/check-misses-full-masters.md)
 - [`cluster check` reported a refused certificate or role as a fault of the cluster](bugs/check-reports-refusal-as-outage.md)
@@ -270,6 +271,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Incremental backups after lost writes were wrong](bugs/incremental-backup-after-forced-recovery.md)
 - [INT96 beside a categorical column was refused](bugs/int96-with-categorical-refused.md)
 - [Blocks that failed most reads prevented a forced recovery](bugs/intermittent-blocks-refuse-recovery.md)
+- [An interrupted `master recover` could not be repeated](bugs/interrupted-master-recovery.md)
 - [DuckDB's Arrow export changed values](bugs/interval-result-overflow.md)
 - [An isolated leader master heard from some servers only after 15 s](bugs/isolated-leader-master-hears-late.md)
 - [A server that reached only the masters counted as healthy](bugs/isolated-server-reported-healthy.md)
@@ -346,6 +348,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A replica never applied again after its copy was postponed](bugs/postponed-copy-pauses-apply.md)
 - [No recovery from a power loss after a long network outage](bugs/power-loss-after-network-outage.md)
 - [Release 0.2.0 started on an upgraded directory](bugs/previous-release-opens-upgraded-directory.md)
+- [A purge left a dropped column's default in the parent of a split](bugs/purge-kept-default-in-parent.md)
 - [Python changed values on their way to a column](bugs/python-values-converted-silently.md)
 - [The advice for an unreadable log lost a corrupt sole survivor](bugs/quarantine-loses-corrupt-survivor.md)
 - [A server exited after it had quarantined its data on a full disk](bugs/quarantine-on-full-disk-exits.md)
@@ -375,6 +378,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A recovery of the masters selected the wrong tablets, and the others kept serving](bugs/recovery-selects-wrong-tablets.md)
 - [A missing extent file passed its recheck, which delayed the repair](bugs/recurring-corruption-delays-repair.md)
 - [A recycled log file was taken for the log's end](bugs/recycled-log-file-taken-for-the-end.md)
+- [Refused creations stopped a standby for good](bugs/refused-creations-evict-standby-counter.md)
 - [Row errors filled the retry records, the memory and the checkpoints](bugs/rejected-rows-fill-retry-records.md)
 - [A relay answered probes, but could not forward a scan](bugs/relay-needs-a-new-connection.md)
 - [A dead master stayed a witness after its removal (fixed for masters, open for tablet servers)](bugs/removed-dead-master-stays-witness.md)

@@ -17,7 +17,7 @@ rightly gives `degraded`. The runner had always waited through those verdicts, u
 `nyala cluster check --checksum --wait`. A mismatch is final. The error now has the findings.
 A review showed that a cluster which keeps failing after its repair would then pass, so the second verdict worse than `rebalancing` is final too.
 
-**Test.** tests/python/test_bench_runner.py.
+**Test.** tests/python/test_bench_checksums.py.
 
 **What remains.** That test offers a fixed load, for which instrumented servers need about 4 cores. With about 2, its scans fall 30 s
 behind and fail: 3 of 24 runs, beside other cluster tests on 8 cores of a machine with a load average over 100. With three at a time on
