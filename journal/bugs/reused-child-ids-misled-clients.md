@@ -13,7 +13,14 @@ own bounds. A client also keeps cached children when a master lists their parent
 tablet with another checksum answers `REPLICA_NOT_FOUND`, which already leads to a lookup. The leader master sets `lists_all_splits`
 in a page without a reserved split, and the client then discards the descendants that it knew before its request.
 
-**Cost.** 9 bytes and four short hashes on each side for each child in a request. Roots pay nothing.
+**Cost.** 9 bytes and four short hashes on each side for each tablet in a request. Not measured.
+
+**The first fix exempted roots,** to spare them that cost. A review showed the same overwrite through a range that the restore had undone,
+also in 0.5.0, so every tablet now has the checksum. That made `StoredDataTest.OpensEveryRelease` fail: release 0.1.0 stored an empty upper
+bound for a table's last partition, and clients compute the next bucket. The first fix had that bug too, for the children of such a tablet, but no test
+had split stored data. The checksum now covers the upper range key without its bucket, and that test splits a table of each release.
+
+**Still open.** Table IDs are reused too, so a new table with equal partitions passes the check (`stale_client_writes_to_reused_table_id`).
 
 **Rejected.** Child IDs from the time. The catalog takes each unknown ID below `next_tablet_id` for a dropped tablet, and detects its
 own rollback by a reported ID above it. One split under a rolled-back master would have defeated that detection.

@@ -25,14 +25,14 @@ struct TabletBounds {
   KeyRange primary_keys;
 };
 
-// Identifies the rows of a child tablet. Returns 0 for a root, whose `primary_keys` are unbounded.
+// Identifies the rows of a tablet. Never returns 0.
 inline uint64_t ComputeBoundsChecksum(uint64_t table_id, const KeyRange& partition,
                                       const KeyRange& primary_keys) {
-  if (primary_keys.lower.empty() && primary_keys.upper.empty()) return 0;
-  uint64_t checksum = table_id;
-  for (const KeyRange* range : {&partition, &primary_keys}) {
-    checksum = ComputeChecksum(range->upper, ComputeChecksum(range->lower, checksum));
-  }
+  // A stored partition without an upper range key may end at the next bucket, or be unbounded.
+  const std::string_view range_end =
+      std::string_view(partition.upper).substr(std::min(partition.upper.size(), kBucketBytes));
+  uint64_t checksum = ComputeChecksum(range_end, ComputeChecksum(partition.lower, table_id));
+  checksum = ComputeChecksum(primary_keys.upper, ComputeChecksum(primary_keys.lower, checksum));
   return checksum | 1;
 }
 

@@ -51,7 +51,6 @@ schema::TabletBounds ScanTablets::GetBounds(size_t index) const {
 }
 
 uint64_t ScanTablets::ComputeBoundsChecksum(size_t index, TableId table_id) const {
-  if (ranges_[slots_[index].range_index].locations->IsRoot(slots_[index].handle)) return 0;
   const schema::TabletBounds bounds = GetBounds(index);
   return schema::ComputeBoundsChecksum(table_id.value(), bounds.partition, bounds.primary_keys);
 }

@@ -82,7 +82,6 @@ class RangeLocations {
   void PrefetchLocation(TabletHandle handle) const { __builtin_prefetch(&GetLocation(handle)); }
   TabletId GetTabletId(TabletHandle handle) const { return GetLocation(handle).tablet_id; }
   uint32_t GetBucket(TabletHandle handle) const;
-  bool IsRoot(TabletHandle handle) const { return static_cast<uint32_t>(handle) < bucket_count_; }
   schema::TabletBounds GetBounds(TabletHandle handle) const;
   bool IsDropped(TabletHandle handle) const {
     return IsUnpacked(handle) && GetUnpacked(handle)->is_dropped;

@@ -18,19 +18,21 @@ class UndoneSplitTest : public SimulatedClusterFixture,
  protected:
   UndoneSplitTest() : SimulatedClusterFixture(kServerCount) {}
 
-  // Returns a client that has cached the children of a split at 700.
-  TestClient& SplitAndRestoreDisks() {
+  using DiskImages = std::map<simulation::SimulatedNode*, simulation::DiskImage>;
+
+  DiskImages SaveDisks() {
     world().RunFor(5s);
-    std::map<simulation::SimulatedNode*, simulation::DiskImage> images;
+    DiskImages images;
     for (int index = 0; index < kServerCount; ++index) {
       for (const char* role : {"master", "tserver"}) {
         simulation::SimulatedNode& node = GetNode(absl::StrCat(role, index, ":7051"));
         images[&node] = node.disk().SaveImage();
       }
     }
-    TestClient& stale_client = OpenOtherClient({.scan_window_tablet_count = GetParam()});
-    EXPECT_THAT(stale_client.SplitTablets({700}), IsOk());
-    EXPECT_EQ(stale_client.ScanSorted().value(), MakePairs(0, kRowCount, 1));
+    return images;
+  }
+
+  void RestoreDisks(const DiskImages& images) {
     for (const auto& [node, image] : images) node->Crash(simulation::CrashKind::kKill);
     for (const auto& [node, image] : images) node->disk().RestoreImage(image);
     for (int index = 0; index < kServerCount; ++index) {
@@ -39,6 +41,15 @@ class UndoneSplitTest : public SimulatedClusterFixture,
       }
     }
     world().RunFor(20s);
+  }
+
+  // Returns a client that has cached the children of a split at 700.
+  TestClient& SplitAndRestoreDisks() {
+    const DiskImages images = SaveDisks();
+    TestClient& stale_client = OpenOtherClient({.scan_window_tablet_count = GetParam()});
+    EXPECT_THAT(stale_client.SplitTablets({700}), IsOk());
+    EXPECT_EQ(stale_client.ScanSorted().value(), MakePairs(0, kRowCount, 1));
+    RestoreDisks(images);
     return stale_client;
   }
 
@@ -89,6 +100,24 @@ TEST_P(UndoneSplitTest, WriteChangesNoOtherTable) {
   EXPECT_THAT(ReuseIdsInOtherTable().Write(Operation::kUpsert, {{500, 2}}), IsOk());
   EXPECT_EQ(client().GetAmount(500), 7);
   EXPECT_EQ(OpenOtherClient().GetAmount(500), 2);
+}
+
+TEST_P(UndoneSplitTest, UndoneRangeIsNoRangeOfAnotherTable) {
+  CreateTable(DefineRangeTable());
+  TableDefinition definition = DefineRangeTable();
+  definition.name = "other";
+  ASSERT_THAT(client().CreateTable(definition), IsOk());
+  const DiskImages images = SaveDisks();
+  TestClient& stale_client = OpenOtherClient({.scan_window_tablet_count = GetParam()});
+  ASSERT_THAT(stale_client.AlterTable({.add_ranges = {MakeRange(200, 300)}}), IsOk());
+  ASSERT_THAT(stale_client.Write(Operation::kInsert, MakePairs(200, 300, 1)), IsOk());
+  RestoreDisks(images);
+  ASSERT_THAT(client().AlterTable({.add_ranges = {MakeRange(200, 300)}}), IsOk());
+  ASSERT_THAT(client().Write(Operation::kInsert, MakePairs(200, 300, 7)), IsOk());
+
+  EXPECT_EQ(stale_client.ScanSorted().value_or(Pairs()), Pairs());
+  EXPECT_THAT(stale_client.Write(Operation::kUpsert, MakePairs(200, 300, 2)), testing::Not(IsOk()));
+  EXPECT_EQ(client().ScanSorted().value(), MakePairs(200, 300, 7));
 }
 
 INSTANTIATE_TEST_SUITE_P(ScanWindows, UndoneSplitTest, testing::Values(1, 1000));

@@ -265,6 +265,16 @@ void CheckCluster(const fs::path& directory) {
   EXPECT_TRUE(client.CheckCluster().is_healthy);
   EXPECT_EQ(cluster.SumMetric("data_directories_discarded_total"), 0);
   EXPECT_EQ(cluster.SumMetric("copies_installed_total"), 0);
+
+  // The children inherit the stored partition, whose upper bound release 0.1.0 left empty.
+  ASSERT_THAT(client.Run<absl::StatusOr<uint32_t>>(
+                  [&](auto on_done) { client.core().FinalizeUpgrade(60s, on_done); }),
+              IsOk());
+  ASSERT_THAT(client.OpenTable("counters"), IsOk());
+  ASSERT_THAT(client.SplitTablets({5}), IsOk());
+  ASSERT_THAT(client.Write(Operation::kIncrement, {{1, 1}}), IsOk());
+  ASSERT_THAT(client.Write(Operation::kInsert, {{7, 9}}), IsOk());
+  EXPECT_EQ(client.ScanSorted().value(), (Pairs{{1, 4}, {7, 9}}));
 }
 
 TEST(StoredDataTest, OpensEveryRelease) {
