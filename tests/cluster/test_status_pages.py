@@ -188,7 +188,8 @@ def test_open_page_stays_readable_through_an_outage(browser, start_cluster):
     findings = read_document(leader.http_address)["health"]["findings"]
     next_steps = [finding["next_step"].replace("`", "") for finding in findings]
     assert "nyala cluster recover" in next_steps[0]
-    assert get_texts(browser, "#health small")[0] == next_steps[0]
+    # The page shows the verdict of its last poll, which may precede `findings`.
+    wait_until(lambda: get_texts(browser, "#health small")[:1] == next_steps[:1])
 
     table_url = browser.current_url
     cluster.kill(leader.name)
