@@ -179,6 +179,25 @@ RowPresence SegmentedStore::LookUpInMemory(std::string_view key, std::string* va
   return segments_->live.empty() ? RowPresence::kAbsent : RowPresence::kUnknown;
 }
 
+uint64_t SegmentedStore::CountUnindexedVersions() const {
+  uint64_t count = memtable_ ? memtable_->CountUnindexedVersions() : 0;
+  for (const auto& memtable : frozen_memtables_) count += memtable->CountUnindexedVersions();
+  return count;
+}
+
+// The newest memtable goes first, since a flush may remove the others meanwhile.
+void SegmentedStore::IndexVersions(uint64_t max_count) {
+  const auto index_memtable = [&](Memtable& memtable) {
+    const uint64_t count = std::min<uint64_t>(max_count, memtable.CountUnindexedVersions());
+    if (count > 0) memtable.IndexVersions(count);
+    max_count -= count;
+  };
+  if (memtable_) index_memtable(*memtable_);
+  for (size_t index = frozen_memtables_.size(); index-- > 0;) {
+    index_memtable(*frozen_memtables_[index]);
+  }
+}
+
 std::shared_ptr<TabletContents> SegmentedStore::CaptureSegments() const {
   return std::make_shared<TabletContents>(
       TabletContents{scheduler_.resources(), id_, schema_, segments_, {}, last_timestamp_});

@@ -39,6 +39,8 @@ class SegmentedStore final : public TabletStore {
   const schema::SchemaRef& GetSchema() const override { return schema_; }
   void ClearCorruption() override { is_corrupt_ = false; }
   RowPresence LookUpInMemory(std::string_view key, std::string* value) override;
+  uint64_t CountUnindexedVersions() const override;
+  void IndexVersions(uint64_t max_count) override;
   TabletView CreateLookupView() override;
   absl::StatusOr<TabletView> CreateScanView(Timestamp timestamp) override;
   std::shared_ptr<ReplaceableContents> CaptureVersions(Timestamp timestamp) override;

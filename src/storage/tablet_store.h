@@ -113,6 +113,11 @@ class TabletStore {
   // lookup view which is created before the next write.
   virtual RowPresence LookUpInMemory(std::string_view key, std::string* value) = 0;
 
+  // LookUpInMemory() first indexes these versions, in a time that is proportional to their count.
+  virtual uint64_t CountUnindexedVersions() const = 0;
+  // Indexes at most `max_count` of them.
+  virtual void IndexVersions(uint64_t max_count) = 0;
+
   // For TabletView::LookUpRows() of keys for which LookUpInMemory() gives kUnknown.
   virtual TabletView CreateLookupView() = 0;
 

@@ -239,6 +239,9 @@ class GetCall : public TabletCall<proto::GetResponse> {
                           : context_.tablets.MakeRoutingError(TabletId(read.tablet_id()));
     if (!error) error = CheckResponseBudget();
     if (error) return on_done(*std::move(error));
+    if (!context_.lookup_indexer.TryIndexVersions(tablet->store())) {
+      return DeferRead(read_index, std::move(on_done));
+    }
 
     RowReader::Values values(read.encoded_keys_size());
     std::vector<std::string> unknown_keys;
@@ -282,6 +285,16 @@ class GetCall : public TabletCall<proto::GetResponse> {
           on_done(std::move(values));
         },
         budgets_.lookups);
+  }
+
+  // A ready leader has at least the entries that this replica had applied before the delay.
+  void DeferRead(int read_index, OutcomeCallback on_done) {
+    const TabletId tablet_id(request_.reads(read_index).tablet_id());
+    context_.lookup_indexer.DeferLookup(tablet_id, [self = GetSelf(), read_index, tablet_id,
+                                                    on_done = std::move(on_done)]() mutable {
+      self->ReadRows(read_index, self->context_.tablets.FindReadyLeader(tablet_id),
+                     std::move(on_done));
+    });
   }
 
   std::optional<proto::TabletError> CheckResponseBudget() const {

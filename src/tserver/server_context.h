@@ -17,6 +17,7 @@
 #include "tserver/tablet_directory.h"
 #include "tserver/tablet_server_options.h"
 #include "tserver/write/evaluation_pacer.h"
+#include "tserver/write/lookup_indexer.h"
 #include "tserver/write/merge_budget.h"
 #include "tserver/write/row_reader.h"
 #include "tserver/write/writer_registry.h"
@@ -59,6 +60,7 @@ struct ServerContext {
   const MergeBudget merge_budget;
   const MergeBudget stalled_write_budget;  // Of the proposals that have outlived their calls.
   EvaluationPacer evaluation_pacer;
+  LookupIndexer lookup_indexer{runtime, tablets};
   RowReader row_reader;
   SuspectList suspects;
   Metric& applied_write_counter;

@@ -17,6 +17,7 @@ namespace {
 constexpr size_t kMaxChunkBytes = 64 * kKiB;
 constexpr size_t kMinChunkBytes = 256;
 constexpr ptrdiff_t kReadAheadBytes = 4096;
+constexpr size_t kPrefetchedSlotCount = 16;
 constexpr size_t kMaxCopiedBytes = 128;
 constexpr size_t kMinValueBytesPerCopiedByte = 4;
 
@@ -151,13 +152,29 @@ const Version* Memtable::ReadNextVersion(Cursor& cursor) const {
   return version;
 }
 
-const Version* Memtable::FindLatest(std::string_view key) {
-  while (hashed_cursor_.count < version_count_) {
-    const Version* version = ReadNextVersion(hashed_cursor_);
-    // The replacement has an equal key, so its slot stays the same.
-    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast)
-    const_cast<const Version*&>(*latest_versions_.insert(version).first) = version;
+void Memtable::IndexVersions(uint32_t count) {
+  // Each growth of the set would read all keys again, in random order.
+  if (CountUnindexedVersions() > latest_versions_.size()) {
+    latest_versions_.reserve(latest_versions_.size() + CountUnindexedVersions());
   }
+  std::array<const Version*, kPrefetchedSlotCount> buffer;
+  while (count > 0) {
+    const std::span versions = std::span(buffer).first(std::min<size_t>(buffer.size(), count));
+    count -= versions.size();
+    for (const Version*& version : versions) {
+      version = ReadNextVersion(hashed_cursor_);
+      latest_versions_.prefetch(version);
+    }
+    for (const Version* version : versions) {
+      // The replacement has an equal key, so its slot stays the same.
+      // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast)
+      const_cast<const Version*&>(*latest_versions_.insert(version).first) = version;
+    }
+  }
+}
+
+const Version* Memtable::FindLatest(std::string_view key) {
+  if (const uint32_t count = CountUnindexedVersions()) IndexVersions(count);
   const auto found = latest_versions_.find(key);
   return found == latest_versions_.end() ? nullptr : *found;
 }

@@ -77,8 +77,13 @@ class Memtable {
     PrefetchBytes(free_end_, 8 * kCacheLineBytes, -8 * static_cast<ptrdiff_t>(kCacheLineBytes));
   }
 
-  // Returns null if there is no version of `key`. Loop only.
+  // Returns null if there is no version of `key`. Indexes all versions first. Loop only.
   const Version* FindLatest(std::string_view key);
+
+  // Of the versions that the index of FindLatest() lacks. Loop only.
+  uint32_t CountUnindexedVersions() const { return version_count_ - hashed_cursor_.count; }
+  // Adds the oldest `count` of them.
+  void IndexVersions(uint32_t count);
 
   // Returns an index of at least the first `version_count` versions, which were appended before the
   // caller's task was submitted.

@@ -101,14 +101,16 @@ void WritePipeline::ProcessQueue() {
     if (queue_.empty()) return;
     Write& write = queue_.front();
     if (ResolveWithoutExecuting(write)) continue;
+    const bool needs_evaluation =
+        !evaluation_ && (write.needs_existing_rows || write.has_invalid_values);
     // The write that starts an evaluation has passed this check, and its values have been read.
     if (write.needs_existing_values && !write.starts_evaluation &&
         tablet_.context().merge_budget.IsExhausted()) {
       RefuseFirstWrite(
           MakeEvaluationError(tablet_.context().runtime, MergeBudget::MakeExhaustedError()));
-    } else if (!TryReserveEvaluation(write)) {
+    } else if ((needs_evaluation && !TryIndexVersions()) || !TryReserveEvaluation(write)) {
       return;
-    } else if (!evaluation_ && (write.needs_existing_rows || write.has_invalid_values)) {
+    } else if (needs_evaluation) {
       StartEvaluation();
     } else {
       ProposeFirstWrite();
@@ -123,6 +125,14 @@ Task WritePipeline::MakeResumeTask() const {
     tablet->pipeline().is_evaluation_deferred_ = false;
     tablet->pipeline().ProcessQueue();
   };
+}
+
+bool WritePipeline::TryIndexVersions() {
+  LookupIndexer& indexer = tablet_.context().lookup_indexer;
+  if (indexer.TryIndexVersions(tablet_.store())) return true;
+  is_evaluation_deferred_ = true;
+  indexer.DeferLookup(tablet_.id(), MakeResumeTask());
+  return false;
 }
 
 bool WritePipeline::TryReserveEvaluation(const Write& write) {

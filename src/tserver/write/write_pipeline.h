@@ -136,7 +136,8 @@ class WritePipeline {
 
   void ProcessQueue();
   Task MakeResumeTask() const;
-  // Returns false if the evaluation of `write` must wait, and then arranges to resume.
+  // Both return false if the evaluation must wait, and then arrange to resume.
+  bool TryIndexVersions();
   bool TryReserveEvaluation(const Write& write);
   void ProcessAlteration();
 

@@ -1,7 +1,9 @@
 // The load or the stall of one tablet must not take a server's memory or loop from the others.
+#include "absl/strings/str_cat.h"
 #include "proto/tserver_admin.pb.h"
 #include "proto/tserver_write.pb.h"
 #include "tserver/memory_budget.h"
+#include "tserver/write/lookup_indexer.h"
 #include "unit/tserver/tserver_fixture.h"
 
 namespace nyala::tserver {
@@ -246,6 +248,42 @@ TEST_F(IsolationTest, BulkInsertsAreEvaluatedInSeveralIterationsAndSeeEachOther)
   EXPECT_EQ(error_count, kWriterCount - 1);
   EXPECT_EQ(GetRow(0), "8,none");
   EXPECT_EQ(GetRow(100), "1,none");
+}
+
+class FirstLookupTest : public IsolationTest {
+ protected:
+  static constexpr int64_t kRowCount = 4 * LookupIndexer::kMaxVersionsPerIteration;
+
+  // Row N has the count N, in a memtable that no lookup has indexed.
+  void SetUp() override {
+    options_.memory_limit_bytes = 1 * kGiB;
+    StartCluster();
+    std::string rows;
+    for (int64_t id = 0; id < kRowCount; ++id) rows += EncodeRow(Operation::kUpsert, id, id, "x");
+    ASSERT_FALSE(WriteRows(rows).has_error());
+  }
+};
+
+TEST_F(FirstLookupTest, GetWaitsForSeveralIterationsAndLaterOnesDoNot) {
+  const int leader = WaitForLeader();
+  EXPECT_EQ(GetRow(kRowCount - 1), absl::StrCat(kRowCount - 1, ",x"));
+  const int64_t deferred_count = GetMetric(leader, "lookups_deferred_total");
+  EXPECT_GT(deferred_count, 0);
+  WriteRows(EncodeRow(Operation::kUpsert, 7, 8, "y"));
+  EXPECT_EQ(GetRow(7), "8,y");
+  EXPECT_EQ(GetMetric(leader, "lookups_deferred_total"), deferred_count);
+}
+
+TEST_F(FirstLookupTest, WritesOfANewLeaderWaitForSeveralIterationsInOrder) {
+  const int old_leader = WaitForLeader();
+  nodes_[old_leader]->Crash(simulation::CrashKind::kKill);
+  const int leader = WaitForLeader(old_leader);
+  const auto increment = StartWrite(leader, MakeWrite(EncodeRow(Operation::kIncrement, 5, 1), 2));
+  const auto upsert = StartWrite(leader, MakeWrite(EncodeRow(Operation::kUpsert, 5, 0, "y"), 3));
+  EXPECT_EQ(WaitForResult(increment).row_errors_size(), 0);
+  EXPECT_LT(WaitForResult(increment).timestamp(), WaitForResult(upsert).timestamp());
+  EXPECT_EQ(GetMetric(leader, "lookups_deferred_total"), 1);
+  EXPECT_EQ(GetRow(5), "0,y");
 }
 
 }  // namespace
