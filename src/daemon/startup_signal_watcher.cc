@@ -10,6 +10,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <iterator>
+#include <system_error>
 
 #include "base/check.h"
 
@@ -29,12 +30,16 @@ int OpenSignalDescriptor() {
 StartupSignalWatcher::StartupSignalWatcher()
     : signal_descriptor_(OpenSignalDescriptor()), stop_descriptor_(eventfd(0, EFD_CLOEXEC)) {
   NYALA_CHECK(signal_descriptor_ >= 0 && stop_descriptor_ >= 0, "signalfd, eventfd: errno ", errno);
-  thread_ = std::thread([this] { WaitForSignal(); });
+  try {
+    thread_ = std::thread([this] { WaitForSignal(); });
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
+    // A signal then stays pending until the start has ended.
+  }
 }
 
 StartupSignalWatcher::~StartupSignalWatcher() {
   eventfd_write(stop_descriptor_, 1);
-  thread_.join();
+  if (thread_.joinable()) thread_.join();
   close(signal_descriptor_);
   close(stop_descriptor_);
 }

@@ -151,9 +151,9 @@ def test_commands_change_the_grants_of_open_connections(cluster, user, name, run
     assert "secret" not in run_as("admin", "access", "revoke", name, "--table=secret")
     wait_until(lambda: is_refused(lambda: table.get({"id": 1})))
     wait_until(lambda: is_refused(lambda: table.scan().to_arrow()))
-    master_log = cluster.find_process("master-0").log_path.read_text()
-    assert f"grant read on 'secret' to '{name}'" in master_log
-    assert f"revoke any on 'secret' from '{name}'" in master_log
+    master_log_path = cluster.find_process("master-0").log_path
+    wait_until(lambda: f"revoke any on 'secret' from '{name}'" in master_log_path.read_text())
+    assert f"grant read on 'secret' to '{name}'" in master_log_path.read_text()
     logs = "".join(process.log_path.read_text() for process in cluster.list_processes("tserver"))
     assert f"(user \"{name}\"): write: refused: user '{name}' lacks the privilege write" in logs
 

@@ -192,7 +192,9 @@ def test_actions_are_logged_with_their_caller(start_cluster, tmp_path):
     with pytest.raises(nyala.PermissionDenied):
         nyala.connect(cluster.masters, tmp_path / "reader").cancel_scan("1")
 
-    log = re.sub(r" \(request \w+\)", "", cluster.find_process("master-0").log_path.read_text())
+    log_path = cluster.find_process("master-0").log_path
+    wait_until(lambda: "finalize the upgrade" in log_path.read_text())
+    log = re.sub(r" \(request \w+\)", "", log_path.read_text())
     assert '(node "node-1"): initialize the cluster' in log and "\nlines" not in log
     actions = re.findall(r'Audit: client \w{8} at 127.0.0.1:\d+ \(admin "admin-1"\): (.*)', log)
     assert [action.partition(": refused: ")[:2] for action in actions] == [

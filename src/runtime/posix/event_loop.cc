@@ -12,6 +12,7 @@ namespace {
 // Flushes free the memory that writes wait for, so they rank above scans.
 constexpr int kScanNiceIncrement = 10;
 constexpr int kBackgroundNiceIncrement = 5;
+constexpr Duration kThreadWarningInterval = 1min;
 constexpr Duration kLoadPeriod = 20ms;
 // Polling counts as busy, so this also bounds the CPU time that it takes.
 constexpr int kMaxPollingBusyPercent = 40;
@@ -46,7 +47,19 @@ EventLoop::EventLoop(const PosixRuntimeOptions& options, Logger& logger, Metrics
            {"nyala-copy", options.transfer_thread_count, kBackgroundNiceIncrement,
             options.worker_idle_timeout}},
           {*this, {"nyala-offload", options.offload_thread_count, 0, options.worker_idle_timeout}},
-      }} {}
+      }} {
+  for (WorkerPool& pool : worker_pools_) {
+    pool.SetStarvationCallback([this, &logger](const std::system_error& error) {
+      for (WorkerPool& other_pool : worker_pools_) other_pool.ReleaseThreads();
+      const MonotonicTime now = std::chrono::steady_clock::now();
+      if (now < next_thread_warning_time_) return;
+      next_thread_warning_time_ = now + kThreadWarningInterval;
+      logger.LogWarning(
+          "cannot start a worker thread, so its jobs wait: %s; raise pids.max or RLIMIT_NPROC",
+          error.what());
+    });
+  }
+}
 
 void EventLoop::Post(Task task) {
   std::unique_lock lock(mutex_);

@@ -108,6 +108,7 @@ class EventLoop final : public Executor {
   bool is_mostly_idle_ = true;
   std::ifstream scheduler_statistics_;  // Of the loop's thread. Opened at its first use.
 
+  MonotonicTime next_thread_warning_time_;
   std::array<WorkerPool, 8> worker_pools_;  // By WorkQueue, then the offload threads.
 };
 
