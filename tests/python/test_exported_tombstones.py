@@ -46,6 +46,27 @@ def test_replay_revives_no_row_of_a_copy(run_nyala, client, source, copy, tmp_pa
         assert table.get({"id": 1}) is not None
 
 
+def import_export_without_its_sidecar(run_nyala, source, copy, tmp_path):
+    run_nyala("table", "export", source.name, tmp_path / "rows.csv")
+    (tmp_path / "rows.csv").rename(tmp_path / "moved.csv")
+    return run_nyala("table", "import", copy.name, tmp_path / "moved.csv").stderr
+
+
+def test_import_without_tombstones_says_so(run_nyala, source, copy, tmp_path):
+    assert "has no tombstones" in import_export_without_its_sidecar(
+        run_nyala, source, copy, tmp_path
+    )
+    arguments = (tmp_path / "moved.csv", "--upsert", "--tombstones", "none")
+    assert "tombstones" not in run_nyala("table", "import", copy.name, *arguments).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A new file has the same bytes")
+def test_known_issue_export_without_its_sidecar_keeps_deletes(run_nyala, source, copy, tmp_path):
+    import_export_without_its_sidecar(run_nyala, source, copy, tmp_path)
+    copy.upsert(ROWS)
+    assert list_rows(copy) == LIVE_ROWS
+
+
 def test_created_copy_of_an_empty_table_converts_tombstones(
     run_nyala, client, table_name, tmp_path
 ):

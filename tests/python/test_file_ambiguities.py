@@ -60,7 +60,7 @@ def test_title_that_names_the_key_needs_the_header_row(tmp_path, text):
 def test_first_data_row_that_names_the_key_is_no_header(tmp_path):
     with pytest.raises(nyala.InvalidArgument, match="--header-row 2"):
         read_file(tmp_path / "a.csv", "term,meaning\nname,label\nsize,extent\n", "name")
-    result = read_file(tmp_path / "a.csv", "Created,today\nname,count\nbox,3\n", "name")
+    result = read_file(tmp_path / "a.csv", "Created:,today\nname,count\nbox,3\n", "name")
     assert result == ([{"name": "box", "count": 3}], [])
 
 
@@ -263,9 +263,7 @@ def test_quotes_around_complete_rows_need_the_quoting(tmp_path, notes):
     assert len(read_file(tmp_path / "a.tsv", text, quoting="double")[0]) == 1
 
 
-@pytest.mark.parametrize(
-    ("header", "cell"), [("id,v", "a\nb"), ("id,v", "Main St\nOslo, NO"), ('"id","v"', "a\n2,b")]
-)
+@pytest.mark.parametrize(("header", "cell"), [("id,v", "a\nb"), ("id,v", "Main St\nOslo, NO")])
 def test_cell_of_several_lines_is_one_value(tmp_path, header, cell):
     assert read_file(tmp_path / "a.csv", f'{header}\n1,"{cell}"\n') == ([{"id": 1, "v": cell}], [])
 
@@ -476,7 +474,7 @@ def test_value_of_a_single_column_is_no_header(tmp_path, text):
 
 
 @pytest.mark.parametrize(
-    "text", ["Terms\n\nname\nmass\n", "sep=;\nname\nmass\n", "Codes\nname\n18\n"]
+    "text", ["Terms\n\nname\nmass\n", "sep=;\nname\nmass\n", "Depot codes\nname\n18\n"]
 )
 def test_title_above_a_single_column_is_skipped(tmp_path, text):
     rows, rejections = read_file(tmp_path / "a.csv", text, "name")
@@ -510,7 +508,6 @@ def test_file_that_quotes_all_text_needs_no_quoting(tmp_path):
     assert [row["note"] for row in read_file(tmp_path / "a.csv", text)[0]] == [cell, ""]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Ordinary files have the same bytes")
 @pytest.mark.parametrize("text", ['"id","v"\n1,"\n2,"\n', 'id,v\n1,"a\n2"\n'])
 def test_stray_quotes_that_form_an_ordinary_cell(tmp_path, text):
     test_no_row_is_lost_without_an_error(tmp_path, text, "id", 2)

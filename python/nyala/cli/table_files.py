@@ -182,8 +182,8 @@ def parse_delimiter(context: click.Context, parameter: click.Parameter, text: st
 @click.option("--ignore-unknown-columns", is_flag=True)
 @click.option(
     "--unescape-formulas/--no-unescape-formulas",
-    default=True,
-    help="Read the CSV cell '=A1 as the text =A1. On by default.",
+    default=None,
+    help="Read the CSV cell '=A1 as the text =A1. Default: only in the layout of an export.",
 )
 @click.option(
     "--rejections",
@@ -238,7 +238,10 @@ def import_files(
             )
             progress.remove_task(task)
             columns = ", ".join(f"{each.name} {format_type(each.type)}" for each in table.schema)
-            print_message(f"Created table {name!r} ({columns}).")
+            print_message(
+                f"Created table {name!r} ({columns}) with replication factor "
+                f"{table.description.replication_factor}."
+            )
         sources = open_sources(paths, options, table.primary_key)
         assign_file_ids(table, sources, equal_files)
         if options.tombstone_mode != "none":

@@ -12,7 +12,7 @@ from nyala.files.column_names import normalize_name
 from nyala.files.csv_quotes import mask_literal_quotes
 from nyala.files.formatting import FORMULA_START
 from nyala.files.source import ReadOptions
-from nyala.files.spellings import AmbiguousText
+from nyala.files.spellings import NULL_TEXTS, AmbiguousText
 
 DELIMITERS = ",;\t|"
 HEADER_SEARCH_ROW_COUNT = 100
@@ -56,7 +56,6 @@ def find_header_by_key(
     header = min(candidates, key=lambda each: (each.row_number, -each.count_names()), default=None)
     if header is None or options.header_row is not None:
         return header
-    width = len(header.names)
     rows = rows_by_delimiter[header.delimiter]
     for row in candidates:
         is_fuller = (
@@ -68,14 +67,7 @@ def find_header_by_key(
                 f"rows {header.row_number} and {row.row_number} both name the primary key "
                 "columns; pass --header-row with the number of the header"
             )
-    rows_above = rows[: header.row_number - 1][-2:]
-    is_full = [len(row.names) == width < 2 * row.count_names() for row in rows_above]
-    may_be_data = is_full == [True, True] or (
-        is_full[-1:] == [True] and not _has_name_above_digits(header, rows)
-    )
-    if width == 1:
-        may_be_data = _may_continue_single_column(header, rows)
-    if may_be_data:
+    if _may_be_below_header(header, rows):
         raise AmbiguousText(
             f"row {header.row_number} is the first to name the primary key columns "
             f"({', '.join(primary_key)}), but it may be data below another header; "
@@ -84,12 +76,49 @@ def find_header_by_key(
     return header
 
 
-def _may_continue_single_column(header: Header, rows: list[Header]) -> bool:
-    """A title ends with a blank row, or is the only row above a name that is above digits."""
+def _may_be_below_header(header: Header, rows: list[Header]) -> bool:
+    """Returns whether one of the `rows` above `header` may be the header instead of a title.
+
+    Such a row has the width of `header`, and fills more than half of its cells. It is a title only
+    if it is prose, starts with a label and a colon, or has a number and precedes a blank row.
+    Directly above `header`, that also needs a name of `header` above digits.
+    """
+    width = len(header.names)
     rows_above = [row for row in rows[: header.row_number - 1] if not row.text.startswith("sep=")]
-    if not rows_above or len(rows_above[-1].names) != 1 or not rows_above[-1].count_names():
+    if width == 1:
+        return _may_continue_single_column(header, rows_above, rows)
+
+    def is_full(row: Header) -> bool:
+        has_index_column = not row.names[0] and header.names[0].isdigit() if row.names else False
+        return len(row.names) == width < 2 * (row.count_names() + has_index_column)
+
+    def is_title(row: Header) -> bool:
+        is_prose = row.is_padded and not header.is_padded
+        following_rows = rows[row.row_number : header.row_number]
+        is_separated = not all(each.count_names() for each in following_rows)
+        has_number = row.count_words() < row.count_names()
+        return is_prose or row.names[0].endswith(":") or (is_separated and has_number)
+
+    full_rows = list(filter(is_full, rows_above))
+    if len(rows_above) > 1 and full_rows[-2:] == rows_above[-2:]:
+        return True
+    if not _has_name_above_digits(header, rows):
+        return any(row is rows_above[-1] or not is_title(row) for row in full_rows)
+    return not all(map(is_title, full_rows))
+
+
+def _may_continue_single_column(
+    header: Header, rows_above: list[Header], rows: list[Header]
+) -> bool:
+    """One row before a blank row is a title. If the name is above digits, so are several such rows,
+    and one row of several words."""
+    titles = [row.names[0] for row in rows_above if len(row.names) == 1 == row.count_names()]
+    if not titles:
         return False
-    return len(rows_above) > 1 or not _has_name_above_digits(header, rows)
+    has_name_above_digits = _has_name_above_digits(header, rows)
+    if not rows_above[-1].count_names():
+        return len(titles) > 1 and not has_name_above_digits
+    return len(rows_above) > 1 or not has_name_above_digits or " " not in titles[0]
 
 
 def _is_data_row(row: Header, header: Header, rows: list[Header], key_names: set[str]) -> bool:
@@ -184,7 +213,8 @@ def _has_name_above_digits(header: Header, rows: list[Header]) -> bool:
     for index, name in enumerate(header.names):
         cells = [each[index] for each in data_rows if index < len(each) and each[index]]
         digit_cell_count = sum(bool(re.search(r"\d", cell)) for cell in cells)
-        if name and not re.search(r"\d", name) and digit_cell_count > len(cells) // 2:
+        is_name = name.lower() not in NULL_TEXTS and not re.search(r"\d", name)
+        if is_name and digit_cell_count > len(cells) // 2:
             return True
     return False
 
@@ -215,9 +245,10 @@ def _list_leading_rows(lines: list[str], delimiter: str, options: ReadOptions) -
             masked_text = mask_literal_quotes(text.encode(), options.quoting).decode()
             unquoted_text = re.sub(quoted_cell, r"\1", masked_text)
             is_padded = 0 < len(cells) - 1 <= unquoted_text.count(f"{delimiter} ")
-            if options.unescape_formulas:
+            row = Header(delimiter, cells, index + 1, byte_count, is_padded, text)
+            is_export = options.unescape_formulas is None and row.quotes_every_name()
+            if options.unescape_formulas or is_export:
                 cells = [re.sub(f"^'(?={FORMULA_START})", "", cell) for cell in cells]
-            names = [cell.strip() for cell in cells]
-            yield Header(delimiter, names, index + 1, byte_count, is_padded, text)
+            yield row._replace(names=[cell.strip() for cell in cells])
     except csv.Error:  # With the wrong delimiter, a cell can exceed the csv module's limit.
         return

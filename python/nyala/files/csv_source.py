@@ -9,7 +9,7 @@ import itertools
 import threading
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from functools import cached_property
+from functools import cache, cached_property
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -28,19 +28,27 @@ from nyala.files.csv_header import (
 )
 from nyala.files.csv_quotes import (
     find_malformed_cell,
+    find_merged_header,
     find_merged_rows,
+    has_unescaped_formula,
     list_multiline_rows,
     mask_literal_quotes,
     normalize_cells,
     quotes_all_text,
 )
-from nyala.files.formatting import is_unquoted_in_csv, unescape_formulas
+from nyala.files.formatting import escape_formulas, is_unquoted_in_csv, unescape_formulas
 from nyala.files.partitions import parse_partition_texts
-from nyala.files.repeated_headers import find_repeated_headers, is_number_column
+from nyala.files.repeated_headers import find_header_rows, is_number_column
 from nyala.files.source import GENERATED_KEY, Chunk, ReadOptions, Rejection, Source
 from nyala.files.spellings import AmbiguousText
-from nyala.files.text_columns import is_blank
-from nyala.files.total_rows import confirm_by_arithmetic, confirm_by_layout, find_candidates
+from nyala.files.text_columns import MAX_QUOTED_LENGTH, is_blank
+from nyala.files.total_rows import (
+    COMMON_LABEL,
+    CandidateClasses,
+    classify_candidates,
+    confirm_by_layout,
+    find_candidates,
+)
 from nyala.files.type_inference import PossibleTypes, list_possible_types
 
 HEADER_SEARCH_BYTES = 512 << 10
@@ -54,8 +62,8 @@ MULTILINE_NOTICE = (
 SKIPPED_HEADER_NOTICE = "skipped the repetition of the header in {rows}"
 SKIPPED_TOTAL_NOTICE = "skipped the total in {rows}"
 STORED_LABEL_NOTICE = (
-    "the label in {rows} resembles that of a total, but was read as data, since neither the layout "
-    "nor the numbers confirm it (--total-rows keep omits this notice)"
+    "the label in {rows} resembles that of a total, but was read as data, since its values are "
+    "not those of a total (--total-rows keep omits this notice)"
 )
 
 Block = tuple[bytes, float]  # An element of `read_blocks()`.
@@ -73,8 +81,16 @@ class CsvSource(Source):
         self.may_group_with_point = self._header.delimiter == ";"
         self.check_unique_names(self._names)
         self._prepare_block(self._header.text.encode())
-        self._aggregate_indexes: list[set[int]] = []  # The cached `confirm_by_arithmetic()`.
-        self._aggregate_lock = threading.Lock()
+        if options.quoting is None:
+            header = self._header
+            self._refuse_merged_rows(
+                find_merged_header(header.text, header.delimiter, len(header.names))
+            )
+        self._key_names = list(
+            filter(None, (find_matching_name(name, self._names) for name in primary_key))
+        )
+        self._candidate_classes: list[CandidateClasses] = []  # The cached `classify_candidates()`.
+        self._candidate_classes_lock = threading.Lock()
         self._notice_row_counts: Counter[str] = Counter()  # Both by the notice's template.
         self._first_notice_positions: dict[str, list[int]] = {}
 
@@ -105,7 +121,7 @@ class CsvSource(Source):
                 return texts
             if is_empty_text_null and field.nullable:
                 texts = pc.if_else(pc.equal(texts, ""), None, texts)
-            return unescape_formulas(texts) if self.options.unescape_formulas else texts
+            return self._unescape_formulas(texts, field)
 
         def convert_chunk(chunk: Chunk) -> Chunk:
             chunk.remove_rows(_list_blank_rows(chunk.batch, needs_visible_text))
@@ -222,9 +238,17 @@ class CsvSource(Source):
     def _remove_repeated_headers(self, chunk: Chunk) -> None:
         """Files that were concatenated, and reports of several pages, have such rows."""
         batch = chunk.batch.select(self._names)
-        if not (indexes := find_repeated_headers(batch)):
+        if not (headers := find_header_rows(batch, self._number_names)):
             return
-        if self.options.repeated_headers == "skip" or self._has_number_column:
+        indexes = list(headers)
+        if (index := next((each for each in indexes if not headers[each]), None)) is not None:
+            row = self._header.delimiter.join(texts[index].as_py() or "" for texts in batch.columns)
+            raise AmbiguousText(
+                f"{self.path} has the row {row!r}, which looks like a header of other columns or "
+                f"of another order than row {self._header.row_number}; import each part as a file "
+                "of its own, or pass --repeated-headers keep if the row is data"
+            )
+        if self.options.repeated_headers == "skip" or self._number_names:
             chunk.add_notice(SKIPPED_HEADER_NOTICE, indexes)
             chunk.remove_rows(indexes)
             return
@@ -235,11 +259,45 @@ class CsvSource(Source):
         chunk.reject_rows(dict.fromkeys(indexes, message))
 
     @cached_property
-    def _has_number_column(self) -> bool:
-        """Whether the first block shows that the header's names cannot be values."""
-        chunk, _ = self._parse_block(*next(self._read_data_blocks()))
-        chunk.remove_rows(find_repeated_headers(chunk.batch.select(self._names)))
-        return any(is_number_column(name, chunk.batch[name]) for name in self._names)
+    def _number_names(self) -> list[str]:
+        """The columns whose first block shows that their names cannot be values."""
+        batch = self._parse_block(*next(self._read_data_blocks()))[0].batch.select(self._names)
+        chunk = Chunk(batch, range(len(batch)), progress=0)
+        chunk.remove_rows(find_header_rows(batch, []))
+        return [name for name in self._names if is_number_column(name, chunk.batch[name])]
+
+    def _unescape_formulas(self, texts: pa.Array, field: pa.Field) -> pa.Array:
+        """Without the option, an apostrophe is an escape only if an export may have written it."""
+        if self.options.unescape_formulas is False:
+            return texts
+        unescaped_texts = unescape_formulas(texts)
+        if self.options.unescape_formulas or unescaped_texts.equals(texts):
+            return unescaped_texts
+        if self._has_export_layout and escape_formulas(unescaped_texts).equals(texts):
+            return unescaped_texts
+        text = texts.filter(pc.not_equal(texts, unescaped_texts))[0].as_py()
+        raise AmbiguousText(
+            f"{self.path}: column {field.name!r} has the value {text[:MAX_QUOTED_LENGTH]!r}, whose "
+            "apostrophe may be an escape for spreadsheets; pass --unescape-formulas to remove "
+            "such apostrophes, or --no-unescape-formulas to keep them"
+        )
+
+    @cached_property
+    def _has_export_layout(self) -> bool:
+        delimiter = self._header.delimiter
+        blocks = (self._prepare_block(data) for data, _ in self._read_data_blocks())
+        return self._header.quotes_every_name() and all(
+            quotes_all_text(data, delimiter) and not has_unescaped_formula(data, delimiter)
+            for data in blocks
+        )
+
+    def _refuse_merged_rows(self, excerpt: str | None) -> None:
+        if excerpt is not None:
+            raise AmbiguousText(
+                f"{self.path} has quotes around several lines that may each be a row, at "
+                f"{excerpt!r}; pass --quoting none if they are rows, or --quoting double if they "
+                "are one cell"
+            )
 
     def _remove_total_rows(
         self, chunk: Chunk, block_index: int, previous_block: Block | None, ends_file: bool
@@ -248,30 +306,41 @@ class CsvSource(Source):
             return self._parse_block(*block)[0].batch.select(self._names)
 
         batch = chunk.batch.select(self._names)
-        if not (candidates := find_candidates(batch)):
+        read_previous_batch = cache(lambda: previous_block and parse_batch(previous_block))
+        if not (candidates := find_candidates(batch, read_previous_batch)):
             return
-        indexes = confirm_by_layout(
-            batch, candidates, lambda: previous_block and parse_batch(previous_block), ends_file
-        )
+        indexes = confirm_by_layout(batch, candidates, read_previous_batch, ends_file)
+        data_indexes: set[int] = set()
         if len(indexes) < len(candidates):
-            with self._aggregate_lock:
-                if not self._aggregate_indexes:
-                    batches = map(parse_batch, self._read_data_blocks())
-                    self._aggregate_indexes = confirm_by_arithmetic(batches)
-            indexes |= self._aggregate_indexes[block_index]
-        labels_by_index = {index: candidates[index] for index in sorted(indexes)}
-        chunk.add_notice(STORED_LABEL_NOTICE, sorted(candidates.keys() - indexes))
-        if self.options.total_rows == "skip":
-            chunk.add_notice(SKIPPED_TOTAL_NOTICE, labels_by_index)
-            chunk.remove_rows(labels_by_index)
-            return
-        advice = "pass --total-rows skip to leave such rows out, or --total-rows keep if it is data"
-        chunk.reject_rows(
-            {
-                index: f"it looks like a total row ({label!r}); {advice}"
-                for index, label in labels_by_index.items()
-            }
-        )
+            with self._candidate_classes_lock:
+                if not self._candidate_classes:
+                    self._candidate_classes = classify_candidates(
+                        lambda: map(parse_batch, self._read_data_blocks()), self._key_names
+                    )
+            indexes |= self._candidate_classes[block_index].total_indexes
+            data_indexes = self._candidate_classes[block_index].data_indexes - indexes
+        chunk.add_notice(STORED_LABEL_NOTICE, sorted(data_indexes))
+        skipped_indexes, rejected_indexes = [], []
+        for index, label in candidates.items():
+            if index in data_indexes:
+                continue
+            may_be_data = index not in indexes and COMMON_LABEL.fullmatch(label) is not None
+            if self.options.total_rows == "skip" and not may_be_data:
+                skipped_indexes.append(index)
+                continue
+            advice = (
+                "remove it from the file"
+                if may_be_data
+                else "pass --total-rows skip to leave such rows out"
+            )
+            message = (
+                f"it looks like a total row ({label!r}); {advice}, or pass --total-rows keep if "
+                "it is data"
+            )
+            rejected_indexes.append(index)
+            chunk.rejections.append(Rejection(chunk.positions[index], message))
+        chunk.add_notice(SKIPPED_TOTAL_NOTICE, skipped_indexes)
+        chunk.remove_rows(skipped_indexes + rejected_indexes)
 
     def _parse_block(self, data: bytes, progress: float) -> tuple[Chunk, int]:
         """The positions of the chunk count from the start of `data`."""
@@ -309,15 +378,14 @@ class CsvSource(Source):
             ),
         )
         multiline_indexes = [] if self.options.quoting else list_multiline_rows(data, table)
-        if (
-            multiline_indexes
-            and not (header.quotes_every_name() and quotes_all_text(data, header.delimiter))
-            and (excerpt := find_merged_rows(data, header.delimiter, header.is_padded, table))
+        if multiline_indexes or (
+            self.options.quoting is None
+            and any(len(row.text.splitlines()) > 1 for row in malformed_rows.values())
         ):
-            raise AmbiguousText(
-                f"{self.path} has quotes around several lines that may each be a row, at "
-                f"{excerpt!r}; pass --quoting none if they are rows, or --quoting double if they "
-                "are one cell"
+            self._refuse_merged_rows(
+                find_merged_rows(
+                    data, header.delimiter, header.is_padded, header.quotes_every_name(), table
+                )
             )
         row_count = table.num_rows + len(malformed_rows)
         positions: Sequence[int] = range(1, row_count + 1)

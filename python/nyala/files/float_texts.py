@@ -18,7 +18,9 @@ DEFAULT_PANDAS_FRACTION_DIGIT_COUNT = 10
 MAX_PANDAS_FRACTION_DIGIT_COUNT = 15
 
 
-def convert_to_float(number: Decimal, data_type: pa.DataType, round_whole_numbers: bool) -> float:
+def convert_to_float(
+    number: Decimal, data_type: pa.DataType, round_whole_numbers: bool, is_json_number: bool
+) -> float:
     """Returns the nearest float, if printing it with the digit count of `number` gives `number`.
 
     So 0.1 is accepted, as is 0.10000000000000001 from `%.17g`. Raises ValueError otherwise.
@@ -32,7 +34,9 @@ def convert_to_float(number: Decimal, data_type: pa.DataType, round_whole_number
         raise ValueError("it is out of range")
     digit_count = max(1, len(bytes(number.as_tuple().digits).rstrip(b"\0")))
     if Decimal(f"{nearest:.{digit_count}g}") != number:
-        if data_type == pa.float64() and _is_printed_float64(number, digit_count, nearest):
+        if data_type == pa.float64() and _is_printed_float64(
+            number, digit_count, nearest, is_json_number
+        ):
             return nearest
         # Next to a power of 2, the shortest text of a float need not be the nearest one.
         shortest_text = pa.scalar(nearest, data_type).cast(pa.string()).as_py()
@@ -52,11 +56,15 @@ def _is_exact_whole_number(number: Decimal) -> bool:
     return exponent == 0 or (exponent < -1 and number == number.to_integral_value())
 
 
-def _is_printed_float64(number: Decimal, digit_count: int, nearest: float) -> bool:
-    """SQLite and pandas print a float64 at full precision without rounding the end correctly.
+def _is_printed_float64(
+    number: Decimal, digit_count: int, nearest: float, is_json_number: bool
+) -> bool:
+    """SQLite and pandas' to_json() print a float64 at full precision, and round the end wrongly.
 
     Such a `number` differs from `nearest` by less than one unit of its last or its 18th digit.
     """
+    if digit_count <= MAX_COMPARED_DIGIT_COUNT and not is_json_number:
+        return False  # SQLite prints more digits.
     exponent = int(number.as_tuple().exponent)
     is_whole_number = exponent <= 0 and number == number.to_integral_value()
     has_full_precision = digit_count >= FLOAT64_ROUND_TRIP_DIGIT_COUNT or (
@@ -78,7 +86,7 @@ def is_near_float64(number: Decimal, digit_count: int) -> bool:
 
 
 def cast_to_floats(
-    texts: pa.Array, data_type: pa.DataType, round_whole_numbers: bool = False
+    texts: pa.Array, data_type: pa.DataType, round_whole_numbers: bool, is_json_number: bool
 ) -> pa.Array | None:
     """Returns None unless pyarrow parses all `texts`, and `convert_to_float` accepts them."""
     try:
@@ -93,7 +101,7 @@ def cast_to_floats(
             pc.not_equal(texts, shortest_texts), pc.match_substring_regex(texts, r"^-?\d+0$")
         )
         for text in texts.filter(needs_check).unique().to_pylist():
-            convert_to_float(Decimal(text), data_type, round_whole_numbers)
+            convert_to_float(Decimal(text), data_type, round_whole_numbers, is_json_number)
     except (ValueError, InvalidOperation):
         return None
     return values

@@ -24,7 +24,7 @@ from nyala.files.parquet_source import ParquetSource
 from nyala.files.partitions import parse_partition_texts
 from nyala.files.source import GENERATED_KEY, ReadOptions, Rejection, Source
 from nyala.files.tombstones import read_sidecar_definition
-from nyala.files.type_inference import PossibleTypes, choose_type
+from nyala.files.type_inference import PossibleTypes, check_float_column, choose_type
 from nyala.table import Table
 from nyala.type_names import format_type
 from nyala.writing import Operation, WriteFuture
@@ -109,7 +109,10 @@ def infer_schema(
             if text_parts and pa.binary() not in stored_types:
                 stored_types |= {choose_type(text_parts, is_key=False)} & {pa.string()}
             return _unify_types(name, stored_types)
-        return choose_type(findings[name], is_key=name in primary_key)
+        data_type = choose_type(findings[name], is_key=name in primary_key)
+        if data_type == pa.float64():
+            check_float_column(name, findings[name])
+        return data_type
 
     return pa.schema(
         pa.field(name, select_type(name), name not in primary_key) for name in findings

@@ -53,7 +53,9 @@ class JsonSource(Source):
         super().__init__(path, options)
         # The point of a JSON number is never a thousands separator.
         self._number_conventions = Conventions(
-            decimal_separator=".", round_whole_numbers=options.round_whole_numbers
+            decimal_separator=".",
+            round_whole_numbers=options.round_whole_numbers,
+            is_json_number=True,
         )
         self._ignored_keys: dict[tuple[str, ...], set[str]] = {}
         self._ignored_keys_lock = threading.Lock()
@@ -74,7 +76,7 @@ class JsonSource(Source):
         return map_in_parallel(convert_lines, self._read_lines())
 
     def list_stored_types(self) -> Iterator[dict[str, Any]]:
-        conventions = Conventions(date_format=self.options.date_format)
+        conventions = Conventions(date_format=self.options.date_format, is_json_number=True)
 
         def list_types(lines: Lines) -> dict[str, Any]:
             if (types_by_name := _list_regular_types(lines.data, conventions)) is not None:

@@ -1,9 +1,14 @@
-"""Finds the rows of a CSV file that repeat its header."""
+"""Finds the rows of a CSV file that repeat its header, or are the header of other columns."""
+
+import functools
+from collections.abc import Sequence
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from nyala.files.batches import list_true_indexes
+from nyala.files.column_names import normalize_name
+from nyala.files.spellings import NULL_TEXTS
 from nyala.files.text_columns import is_blank, match_texts
 from nyala.files.total_rows import NUMERIC_CELL
 
@@ -11,18 +16,58 @@ from nyala.files.total_rows import NUMERIC_CELL
 IGNORED_CHARACTERS = '\ufeff" \t'
 
 
-def find_repeated_headers(batch: pa.RecordBatch) -> list[int]:
-    """Returns the indexes of the rows in which each cell is the name of its column."""
-    is_header = pa.scalar(True)
-    for name, texts in zip(batch.schema.names, batch.columns, strict=True):
-        is_name = pc.equal(pc.utf8_trim(texts, IGNORED_CHARACTERS), name.strip(IGNORED_CHARACTERS))
-        is_header = pc.and_(is_header, is_name.fill_null(False))
-        if is_header.true_count == 0:
-            break
-    return list_true_indexes(is_header)
+def find_header_rows(batch: pa.RecordBatch, number_names: Sequence[str]) -> dict[int, bool]:
+    """Returns, by the index of each row that is a header, whether it has the columns of `batch`.
+
+    A header has all names in any order and spelling. It may instead have half of them, if it has a
+    word in each column of `number_names`, which are columns of numbers.
+    """
+    names = [_normalize_cell(name) for name in batch.schema.names]
+    if number_names:  # A name that is a number may have moved into any one of these columns.
+        selected_names = (
+            number_names if any(map(NUMERIC_CELL.fullmatch, names)) else number_names[:1]
+        )
+        masks = (pc.match_substring_regex(batch[name], "[^ -@]") for name in selected_names)
+        indexes = list_true_indexes(functools.reduce(pc.or_kleene, masks))
+    else:
+        indexes = list_true_indexes(_match_names(batch.column(0), names))
+    if not indexes:
+        return {}
+    rows = batch.take(indexes)
+    name_masks = (_match_names(texts, names).cast(pa.int32()) for texts in rows.columns)
+    name_counts = functools.reduce(pc.add, name_masks)
+    headers = {}
+    for index in list_true_indexes(pc.greater_equal(name_counts, len(names) / 2)):
+        texts = {name: rows[name][index].as_py() or "" for name in rows.schema.names}
+        cells = list(map(_normalize_cell, texts.values()))
+        has_words = bool(number_names) and all(_is_word(texts[name]) for name in number_names)
+        if has_words or sorted(cells) == sorted(names):
+            headers[indexes[index]] = cells == names
+    return headers
 
 
 def is_number_column(name: str, texts: pa.Array) -> bool:
     """Returns whether most nonblank `texts` are numbers or dates, and `name` is neither."""
     number_count: int = match_texts(texts, NUMERIC_CELL.pattern).true_count
     return not NUMERIC_CELL.fullmatch(name) and 2 * number_count > is_blank(texts).false_count
+
+
+def _normalize_cell(text: str) -> str:
+    return normalize_name(text.strip(IGNORED_CHARACTERS))
+
+
+def _match_names(texts: pa.Array, names: Sequence[str]) -> pa.Array:
+    """Returns whether `_normalize_cell()` of each text is among `names`."""
+    distinct_texts = texts.unique()
+    is_name = pc.is_in(_reduce_texts(distinct_texts), _reduce_texts(pa.array(names)))
+    return pc.is_in(texts, distinct_texts.filter(is_name))
+
+
+def _reduce_texts(texts: pa.Array) -> pa.Array:
+    """A vectorized `_normalize_cell()`. Unlike casefold(), utf8_upper() has no "ss" for "ß"."""
+    texts = pc.replace_substring_regex(texts, r'[\s\pZ"_\x{feff}-]+', "")
+    return pc.utf8_upper(pc.replace_substring(texts, "ß", "ss"))
+
+
+def _is_word(text: str) -> bool:
+    return text.strip().lower() not in NULL_TEXTS and not NUMERIC_CELL.fullmatch(text.strip())

@@ -47,7 +47,8 @@ class ReadOptions:
     repeated_headers: str | None = None
     tombstone_mode: str | None = None  # One of TOMBSTONE_MODES, if the user has chosen one.
     ignore_unknown_columns: bool = False
-    unescape_formulas: bool = True
+    # None does so in a file that may be an export, and refuses any other that has such an escape.
+    unescape_formulas: bool | None = None
     truncate_nanoseconds: bool = False
     round_whole_numbers: bool = False
 

@@ -92,6 +92,7 @@ class Conventions:
     may_group_with_point: bool = False  # Whether 1.234 alone could be 1234.
     truncate_nanoseconds: bool = False
     round_whole_numbers: bool = False
+    is_json_number: bool = False
 
 
 def parse_text(text: str, data_type: pa.DataType, conventions: Conventions) -> Any:
@@ -117,7 +118,9 @@ def parse_text(text: str, data_type: pa.DataType, conventions: Conventions) -> A
         return parse_datetime(text) if distant_time is None else distant_time
     number = _parse_formatted_number(text, conventions)
     if pa.types.is_floating(data_type):
-        return convert_to_float(number, data_type, conventions.round_whole_numbers)
+        return convert_to_float(
+            number, data_type, conventions.round_whole_numbers, conventions.is_json_number
+        )
     return number
 
 

@@ -78,7 +78,9 @@ def _cast_standard_spelling(
             if separator == "," or (separator is None and conventions.may_group_with_point):
                 return None
     if is_floating:
-        return cast_to_floats(texts, data_type, conventions.round_whole_numbers)
+        return cast_to_floats(
+            texts, data_type, conventions.round_whole_numbers, conventions.is_json_number
+        )
     if _may_wrap(texts, data_type):
         return None
     if (

@@ -192,14 +192,25 @@ def open_tombstone_file(
     """Returns the tombstones that were exported with `source`, if the table can store them."""
     if (mode := source.options.tombstone_mode) == "none":
         return None
+    container: ParquetSource | None
     if isinstance(source, ParquetSource):
         container = source
     elif (sidecar_path := get_sidecar_path(source.path)).exists():
         container = ParquetSource(sidecar_path, ReadOptions(decimal_separator="."))
     else:
-        return None
-    definition = container.read_definition()
-    if definition is None or not (version_name := definition.get("version_column")):
+        container = None
+    definition = container and container.read_definition()
+    if (
+        container is None
+        or not definition
+        or not (version_name := definition.get("version_column"))
+    ):
+        if description.version_column is not None and mode is None:
+            report_notice(
+                f"{source.path} has no tombstones. If it is a copy of a table with a version "
+                "column, a replayed write can revive a row that the table had deleted; import an "
+                "export with its sidecar file instead (--tombstones none omits this notice)."
+            )
         return None
     with open_parquet_file(container.path) as file:
         block_list = file.metadata.metadata.get(BLOCKS_METADATA_KEY)

@@ -1,21 +1,21 @@
 """Finds the total and subtotal rows that a spreadsheet adds to its data.
 
-A candidate is a row with a label that ends in a word such as "Total", followed only by numbers.
-A word list has such rows too, so the layout or the arithmetic must confirm a candidate.
+A candidate is a row with numbers and a label that has a word such as "Total". It counts as a total
+even if it does not add up, as in a filtered or edited sheet, unless its values are those of data.
 """
 
 import itertools
 import math
 import re
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from nyala.files.batches import list_true_indexes, map_in_parallel
-from nyala.files.spellings import MINUS_SIGN
+from nyala.files.spellings import MINUS_SIGN, NULL_TEXTS
 from nyala.files.text_columns import is_blank, match_texts
 
 TOTAL_WORDS = (
@@ -24,13 +24,21 @@ TOTAL_WORDS = (
 )
 # Also "Total:" and "Total (3 rows)".
 GENERIC_LABEL = rf"(?:(?:grand|sub|sous|overall|total|sum) )?(?:{TOTAL_WORDS})(?: ?\(.*\))? ?:?"
-CANDIDATE_LABEL = f"(?:.* )?{GENERIC_LABEL}"
+LEADING_TOTAL_WORDS = "(?:grand |sub|sous)?-?total|sum of|(?:gesamt|zwischen)?summe|итого"
+CANDIDATE_LABEL = f"(?:.* )?{GENERIC_LABEL}|(?:{LEADING_TOTAL_WORDS}):? .*"
+# Also the label of data, as in "Lump Sum", "General Average" or a list of words.
+COMMON_LABEL = re.compile(r"(?i:.* (?:sum|average))|[a-z]+")
+PLACEHOLDERS = (*NULL_TEXTS, "-", "--", "\u2013", "\u2014")
 # With any currency, sign and separators. A date matches too.
 NUMERIC_CELL = re.compile(r"(?:[A-Z]{3}|kr)?\W*\d[\W\d]*(?:E[+-]\d+|[A-Z]{3}|kr)?")
 # A spreadsheet saves rounded numbers, but adds the exact ones.
 RELATIVE_TOLERANCE = 0.01
 MAX_SUMMED_GROUP_COUNT = 100
 MAX_DECIMAL_COUNT = 6
+# The serial number 3 is also the sum of the two above it.
+MIN_SERIAL_NUMBER = 4
+
+ReadBatch = Callable[[], pa.RecordBatch | None]
 
 
 class ColumnSum(NamedTuple):
@@ -46,12 +54,37 @@ class PrefixSums(NamedTuple):
     sums: list[ColumnSum]
 
 
-def find_candidates(batch: pa.RecordBatch) -> dict[int, str]:
-    """Returns the label of each candidate, by row index."""
+def find_candidates(batch: pa.RecordBatch, read_previous_batch: ReadBatch) -> dict[int, str]:
+    """Returns the label of each candidate, by row index.
+
+    A cell before the label is blank or repeats the row above, as the name of a group does. A cell
+    after it may also be a placeholder or a number.
+    """
+    label_indexes = {0} if len(batch) else set()
+    indexes = pc.indices_nonzero(pa.repeat(True, len(batch)))[1:].cast(pa.int64())
+    for column in batch.columns:
+        if len(indexes) == 0:
+            break
+        texts = column.take(indexes)
+        label_indexes.update(indexes.filter(match_texts(texts, CANDIDATE_LABEL)).to_pylist())
+        is_repeated = pc.equal(texts, column.take(pc.subtract(indexes, 1)))
+        indexes = indexes.filter(pc.or_kleene(is_blank(texts), is_repeated))
     labels_by_index = {}
-    for index in list_true_indexes(match_texts(_select_first_cells(batch), CANDIDATE_LABEL)):
-        label, *values = filter(None, _get_cells(batch, index))
-        if values and all(map(NUMERIC_CELL.fullmatch, values)):
+    for index in sorted(label_indexes):
+        cells = _get_cells(batch, index)
+        if not (label := next(filter(_is_candidate_label, cells), None)):
+            continue
+        label_index = cells.index(label)
+        values = cells[label_index + 1 :]
+        if not any(map(NUMERIC_CELL.fullmatch, values)):
+            continue
+        other_cells = {each: cells[each] for each in range(label_index) if cells[each]} | {
+            column_index: cell
+            for column_index, cell in enumerate(values, label_index + 1)
+            if cell.lower() not in PLACEHOLDERS and not NUMERIC_CELL.fullmatch(cell)
+        }
+        cells_above = _get_cells_above(batch, index, read_previous_batch) if other_cells else []
+        if other_cells.items() <= set(enumerate(cells_above)):
             labels_by_index[index] = label
     return labels_by_index
 
@@ -59,7 +92,7 @@ def find_candidates(batch: pa.RecordBatch) -> dict[int, str]:
 def confirm_by_layout(
     batch: pa.RecordBatch,
     candidates: dict[int, str],
-    read_previous_batch: Callable[[], pa.RecordBatch | None],
+    read_previous_batch: ReadBatch,
     ends_file: bool,
 ) -> set[int]:
     """Returns the indexes of the candidates that have a blank cell, end the file, have a label in
@@ -72,7 +105,7 @@ def confirm_by_layout(
     def is_total(index: int, label: str) -> bool:
         cells = _get_cells(batch, index)
         label_index = cells.index(label)
-        cells_above = _get_cells(batch if index else read_previous_batch(), index - 1)
+        cells_above = _get_cells_above(batch, index, read_previous_batch)
         group_name = label.rpartition(" ")[0]
         compared_cells = (
             cells_above if any(cells_above) and not _is_generic(label) else [label] * len(cells)
@@ -80,24 +113,126 @@ def confirm_by_layout(
         return (
             any(above and not cell for cell, above in zip(cells, compared_cells, strict=True))
             or (ends_file and index == nonblank_indexes[-1].as_py())
-            or any(map(NUMERIC_CELL.fullmatch, cells_above[: label_index + 1]))
+            or any(
+                above != cell and NUMERIC_CELL.fullmatch(above)
+                for cell, above in zip(cells[: label_index + 1], cells_above, strict=False)
+            )
             or group_name in filter(None, cells_above)
         )
 
     return {index for index, label in candidates.items() if is_total(index, label)}
 
 
-def confirm_by_arithmetic(batches: Iterable[pa.RecordBatch]) -> list[set[int]]:
+class CandidateClasses(NamedTuple):
+    """Of one batch. A candidate may be in neither set, or in both."""
+
+    total_indexes: set[int]  # They aggregate the rows above.
+    data_indexes: set[int]  # Their values are those of data.
+
+
+def classify_candidates(
+    read_batches: Callable[[], Iterable[pa.RecordBatch]], key_names: Sequence[str]
+) -> list[CandidateClasses]:
+    """Returns an element for each batch of a file, which it reads twice."""
+    total_indexes = _confirm_by_arithmetic(read_batches())
+    return list(map(CandidateClasses, total_indexes, _refute_by_values(read_batches(), key_names)))
+
+
+class _ParsedBatch(NamedTuple):
+    batch: pa.RecordBatch
+    previous_batch: pa.RecordBatch | None
+    candidates: dict[int, str]
+    columns: list[pa.Array]  # From `_parse_numbers()`.
+
+
+def _parse_batches(batches: Iterable[pa.RecordBatch]) -> Iterator[_ParsedBatch]:
+    def parse_batch(pair: tuple[pa.RecordBatch | None, pa.RecordBatch]) -> _ParsedBatch:
+        previous_batch, batch = pair
+        candidates = find_candidates(batch, lambda: previous_batch)
+        return _ParsedBatch(batch, previous_batch, candidates, _parse_numbers(batch))
+
+    return map_in_parallel(parse_batch, itertools.pairwise(itertools.chain([None], batches)))
+
+
+def _refute_by_values(
+    batches: Iterable[pa.RecordBatch], key_names: Sequence[str]
+) -> Iterator[set[int]]:
+    """Yields, for each batch, the indexes of the candidates that have their own primary key or
+    serial number, or a COMMON_LABEL and numbers that no selection of the rows above can give."""
+    ranges: dict[int, tuple[float, float]] = {}  # Of the rows above, by the index in `columns`.
+    last_rows: list[list[float | None]] = []  # At most two, of the preceding batches.
+
+    def extend_ranges(columns: list[pa.Array], start: int, end: int) -> None:
+        for column_index, numbers in enumerate(columns):
+            low, high = pc.min_max(numbers[start:end]).as_py().values()
+            if low is not None:
+                old_low, old_high = ranges.get(column_index, (low, high))
+                ranges[column_index] = min(low, old_low), max(high, old_high)
+
+    for parsed in _parse_batches(batches):
+        indexes, start, row_count = set(), 0, len(parsed.batch)
+        for index, label in parsed.candidates.items():
+            extend_ranges(parsed.columns, start, index)
+            start = index
+            rows = [*last_rows, *_get_rows_before(parsed.columns, index + 1, 3)][-3:]
+            if (
+                _has_own_key(parsed, index, key_names)
+                or _has_serial_number(rows)
+                or (COMMON_LABEL.fullmatch(label) and _is_out_of_range(rows[-1], ranges, label))
+            ):
+                indexes.add(index)
+        extend_ranges(parsed.columns, start, row_count)
+        last_rows = [*last_rows, *_get_rows_before(parsed.columns, row_count, 2)][-2:]
+        yield indexes
+
+
+def _has_own_key(parsed: _ParsedBatch, index: int, key_names: Sequence[str]) -> bool:
+    """A key cell must have the length of the one above, since a total may have a count there."""
+    names = parsed.batch.schema.names
+    cells = _get_cells(parsed.batch, index)
+    cells_above = _get_cells_above(parsed.batch, index, lambda: parsed.previous_batch)
+    pairs = [
+        (cell, above)
+        for name, cell, above in zip(names, cells, cells_above, strict=False)
+        if name in key_names
+    ]
+    return any(cell != above for cell, above in pairs) and all(
+        len(cell) == len(above) and NUMERIC_CELL.fullmatch(cell) for cell, above in pairs
+    )
+
+
+def _has_serial_number(rows: list[list[float | None]]) -> bool:
+    return any(
+        values[-1] is not None
+        and values[-1] >= MIN_SERIAL_NUMBER
+        and values == (values[-1] - 2, values[-1] - 1, values[-1])
+        for values in zip(*rows, strict=True)
+    )
+
+
+def _is_out_of_range(
+    values: list[float | None], ranges: dict[int, tuple[float, float]], label: str
+) -> bool:
+    """A sum of positive numbers is at least the lowest, and a mean is also at most the highest.
+
+    A constant column, such as a year, is ignored.
+    """
+    is_mean = "average" in label.lower()
+    results = [
+        0 < value < ranges[index][0] or (is_mean and value > ranges[index][1])
+        for index, value in enumerate(values)
+        if value is not None and ranges.get(index, (value, value)) != (value, value)
+    ]
+    return bool(results) and all(results)
+
+
+def _confirm_by_arithmetic(batches: Iterable[pa.RecordBatch]) -> list[set[int]]:
     """Returns, for each batch of a file, the indexes of the candidates that aggregate the groups of
     rows directly above. A group starts after the header, a total or a row without numbers."""
-
-    def parse_batch(batch: pa.RecordBatch) -> tuple[dict[int, str], list[pa.Array]]:
-        return find_candidates(batch), _parse_numbers(batch)
-
     indexes_by_batch: list[set[int]] = []
     group_starts: deque[PrefixSums] = deque(maxlen=MAX_SUMMED_GROUP_COUNT)
     last_rows: list[list[float | None]] = []  # At most two, of the preceding batches.
-    for candidates, columns in map_in_parallel(parse_batch, batches):
+    for _, _, candidates, columns in _parse_batches(batches):
         if not group_starts:
             prefix = PrefixSums(0, [ColumnSum()] * len(columns))
             group_starts.append(prefix)
@@ -116,6 +251,10 @@ def confirm_by_arithmetic(batches: Iterable[pa.RecordBatch]) -> list[set[int]]:
         prefix = _add_rows(prefix, columns, start, len(columns[0]))
         last_rows = [*last_rows, *_get_rows_before(columns, len(columns[0]), 2)][-2:]
     return indexes_by_batch
+
+
+def _is_candidate_label(cell: str) -> bool:
+    return re.fullmatch(CANDIDATE_LABEL, cell, re.IGNORECASE) is not None
 
 
 def _is_generic(label: str) -> bool:
@@ -221,6 +360,12 @@ def _select_first_cells(batch: pa.RecordBatch) -> pa.Array:
             break
         cells = pc.if_else(is_cell_blank, texts, cells)
     return cells
+
+
+def _get_cells_above(
+    batch: pa.RecordBatch, index: int, read_previous_batch: ReadBatch
+) -> list[str]:
+    return _get_cells(batch if index else read_previous_batch(), index - 1)
 
 
 def _get_cells(batch: pa.RecordBatch | None, index: int) -> list[str]:

@@ -12,6 +12,7 @@ from nyala.files import spellings
 from nyala.files.float_texts import (
     EXACT_DIGIT_COUNTS,
     MAX_COMPARED_DIGIT_COUNT,
+    MAX_PANDAS_FRACTION_DIGIT_COUNT,
     cast_to_floats,
     is_near_float64,
 )
@@ -19,6 +20,8 @@ from nyala.files.spellings import Conventions
 from nyala.files.text_columns import match_texts
 
 SAMPLE_VALUE_COUNT = 32
+# Up to half of all exact numbers of 17 digits are also the text of a float.
+MIN_PRINTED_FLOAT_COUNT = 12
 
 # Leading zeros, a plus sign and a bare exponent (12E45) mark an identifier, which stays text.
 COMMA_GROUPS = r"[1-9]\d{0,2}(?:,\d{3})+"
@@ -43,6 +46,7 @@ FLOAT = "[-\u2212]?(?:{})".format(
         ]
     )
 )
+VERSION = r"\d{1,4}(?:\.(?:0|[1-9]\d?))?"
 PADDED_DAY = r"(?:0[1-9]|[12]\d|3[01])"
 PADDED_MONTH = "(?:0[1-9]|1[0-2])"
 # With another year, a text that is not an ISO date may be a code, as in 13-2-4711.
@@ -98,6 +102,9 @@ class PossibleTypes(NamedTuple):
     types: frozenset[pa.DataType] = frozenset()
     units: frozenset[str] = frozenset()  # The currency and percent signs of its numbers.
     has_whole_floats: bool = False  # Whether its numbers, such as 1001.0, all equal an int64.
+    # Its texts that have a form such as 1.9 or 1.10. None unless all may be version numbers.
+    version_texts: frozenset[str] | None = None
+    long_texts: frozenset[str] = frozenset()  # A sample of its floats with more than 15 digits.
 
 
 def list_possible_types(texts: pa.Array, conventions: Conventions) -> PossibleTypes | None:
@@ -108,7 +115,11 @@ def list_possible_types(texts: pa.Array, conventions: Conventions) -> PossibleTy
         and match_texts(texts, f"-?{POINT_GROUPS}").true_count
     ):
         types = frozenset(standard_types)
-        return PossibleTypes(types, has_whole_floats=_are_whole_floats(texts, types, conventions))
+        return PossibleTypes(
+            types,
+            has_whole_floats=_are_whole_floats(texts, types, conventions),
+            version_texts=_sample_version_texts(texts, types, conventions),
+        )
     sample = _drop_null_texts(texts.slice(0, SAMPLE_VALUE_COUNT))
     if not (types := _select_types(sample, TYPE_PATTERNS, conventions)):
         return PossibleTypes()
@@ -121,6 +132,8 @@ def list_possible_types(texts: pa.Array, conventions: Conventions) -> PossibleTy
         types,
         frozenset(unit for unit in units if pc.match_substring(texts, unit).true_count),
         _are_whole_floats(texts, types, conventions),
+        _sample_version_texts(texts, types, conventions),
+        _sample_long_texts(texts, types, conventions),
     )
 
 
@@ -135,6 +148,73 @@ def choose_type(parts: Iterable[PossibleTypes | None], is_key: bool) -> pa.DataT
             return pa.int64()
         allowed_types -= {pa.float64()}
     return next((each for each in TYPE_PATTERNS if each in allowed_types), pa.string())
+
+
+def check_float_column(name: str, parts: Iterable[PossibleTypes | None]) -> None:
+    """Raises AmbiguousText if a column of floats may lose what its texts mean."""
+    known_parts = [part for part in parts if part is not None]
+    if versions := _find_ambiguous_versions(known_parts):
+        problem = f"the values {versions[0]} and {versions[1]}, which may be version numbers"
+    elif text := _find_exact_number(known_parts):
+        problem = f"the value {text}, whose last digits a float would not keep"
+    else:
+        return
+    raise spellings.AmbiguousText(
+        f"column {name!r} has {problem}; pass --column {name}:string to keep the texts, or "
+        f"--column {name}:float64"
+    )
+
+
+def _find_ambiguous_versions(parts: list[PossibleTypes]) -> tuple[str, str] | None:
+    """Returns two texts such as 1.9 and 1.10, if all of a column's texts may be version numbers.
+
+    A program that writes decimal numbers pads either all of them with zeros or none.
+    """
+    samples = [part.version_texts for part in parts]
+    if None in samples:
+        return None
+    texts = sorted(text for sample in samples for text in sample or ())
+    short_texts = {text[:-2]: text for text in texts if text[-2] == "."}
+    pairs = ((short_texts.get(text.partition(".")[0]), text) for text in texts if text[-2] != ".")
+    return next(((short_text, text) for short_text, text in pairs if short_text), None)
+
+
+def _find_exact_number(parts: list[PossibleTypes]) -> str | None:
+    """Returns a number that a float would print with other digits, unless the column has enough
+    long numbers, or one long enough, to show that a program has printed them from floats."""
+    texts = sorted({text for part in parts for text in part.long_texts})
+    numbers = {text: Decimal(text.replace(",", ".")) for text in texts}
+    if len(texts) >= MIN_PRINTED_FLOAT_COUNT or any(
+        len(bytes(number.as_tuple().digits).rstrip(b"\0")) > MAX_COMPARED_DIGIT_COUNT
+        for number in numbers.values()
+    ):
+        return None
+    for text, number in numbers.items():
+        is_amount = int(number.as_tuple().exponent) > -MAX_PANDAS_FRACTION_DIGIT_COUNT
+        if is_amount and Decimal(repr(float(number))) != number:
+            return text
+    return None
+
+
+def _sample_long_texts(
+    texts: pa.Array, types: frozenset[pa.DataType], conventions: Conventions
+) -> frozenset[str]:
+    if pa.float64() not in types or conventions.is_json_number:
+        return frozenset()
+    texts = texts.filter(pc.greater(pc.binary_length(texts), EXACT_DIGIT_COUNTS[pa.float64()] + 1))
+    texts = texts.filter(match_texts(texts, r"-?\d+[.,]\d+"))
+    return frozenset(texts[:MIN_PRINTED_FLOAT_COUNT].to_pylist())
+
+
+def _sample_version_texts(
+    texts: pa.Array, types: frozenset[pa.DataType], conventions: Conventions
+) -> frozenset[str] | None:
+    if pa.float64() not in types or conventions.is_json_number:
+        return None
+    if not all(_match_all(part, VERSION) for part in (texts.slice(0, SAMPLE_VALUE_COUNT), texts)):
+        return None
+    texts = pc.utf8_trim_whitespace(texts.unique())
+    return frozenset(texts.filter(match_texts(texts, r"\d+\.(?:\d|\d0)")).to_pylist())
 
 
 def _select_types(
@@ -163,7 +243,7 @@ def _select_types(
         texts = pc.replace_substring_regex(texts, pattern, replacement)
     if pa.int64() in number_types and not has_percentage and _fit_int64(texts, conventions):
         types.add(pa.int64())
-    if pa.float64() in number_types and _fit_float64(texts, has_percentage):
+    if pa.float64() in number_types and _fit_float64(texts, has_percentage, conventions):
         types.add(pa.float64())
     return frozenset(types)
 
@@ -238,7 +318,7 @@ def _are_whole_floats(
     )
 
 
-def _fit_float64(texts: pa.Array, has_percentage: bool) -> bool:
+def _fit_float64(texts: pa.Array, has_percentage: bool, conventions: Conventions) -> bool:
     """Checks that no digit would be lost."""
     if not _match_all(texts, FLOAT):
         return False
@@ -256,7 +336,10 @@ def _fit_float64(texts: pa.Array, has_percentage: bool) -> bool:
     # A declared float column ignores the digits after MAX_COMPARED_DIGIT_COUNT. An inferred one
     # must not, because 1.000000000000000001 may be exact.
     long_texts = texts.filter(pc.greater(digit_counts, MAX_COMPARED_DIGIT_COUNT))
-    return cast_to_floats(texts, pa.float64()) is not None and all(
+    values = cast_to_floats(
+        texts, pa.float64(), round_whole_numbers=False, is_json_number=conventions.is_json_number
+    )
+    return values is not None and all(
         is_near_float64(number, len(number.as_tuple().digits))
         for number in map(Decimal, long_texts.to_pylist())
     )

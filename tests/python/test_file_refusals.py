@@ -1,0 +1,239 @@
+"""An import drops, merges or changes nothing unless the file or an option is unambiguous."""
+
+import csv
+import io
+
+import pyarrow as pa
+import pytest
+
+import nyala
+from nyala.files.exporting import write_csv
+from nyala.files.importing import infer_schema, open_source
+from nyala.files.source import GENERATED_KEY, ReadOptions
+
+
+@pytest.fixture(params=[8, 1 << 20])
+def read_csv(request, tmp_path, monkeypatch):
+    """The function returns the rows as tuples, and the rejections by position."""
+    monkeypatch.setattr("nyala.files.source.CHUNK_BYTES", request.param)
+
+    def read_rows(text, key=("id",), column_types=None, **options):
+        path = tmp_path / "a.csv"
+        path.write_bytes(text.encode())
+        source = open_source(path, ReadOptions(**options), key)
+        chunks = list(source.read_chunks(infer_schema([source], key, column_types or {}), {}))
+        rows = [tuple(row.values()) for chunk in chunks for row in chunk.batch.to_pylist()]
+        return rows, dict(each for chunk in chunks for each in chunk.rejections)
+
+    return read_rows
+
+
+in_one_block = pytest.mark.parametrize("read_csv", [1 << 20], indirect=True)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        '"id","v"\n1,"\n2,"\n',
+        '"id","v"\n0,"x"\n1,"\n2,"\n',
+        '"id","v"\n1,"fragile\n2,12"\n',
+        'id,v\n1,"a\n2"\n',
+        'id,v,w\n1,"a\n2,b",c\n3,d,e\n',
+        'id,v,w\n1,"a,x\n2,b,c"\n3,d,e\n',
+        'id,v\n1,"a\nA7,b"\n3,c\n',
+        'id,v,w\n1,a,"b\n2,c,d\n3\nnote\nend"\n',
+        'id\nbolt\n"fragile\nnut\npipe 12"\n',
+        'id,"v\n1,a"\n2,b\n',
+    ],
+)
+def test_stray_quotes_need_the_quoting(read_csv, text):
+    with pytest.raises(nyala.InvalidArgument, match=r"--quoting none.*--quoting double"):
+        read_csv(text)
+
+
+@in_one_block
+@pytest.mark.parametrize("quoting", [csv.QUOTE_MINIMAL, csv.QUOTE_NONNUMERIC, csv.QUOTE_ALL])
+@pytest.mark.parametrize(
+    "cell",
+    [
+        "Main St 5\n0150 Oslo",
+        "Acme\n12 Main St, Oslo, NO",
+        "Dear Ann,\n\nthanks, and goodbye.\nBob",
+        "Steps:\n1. Open\n2. Close",
+        '{\n  "a": 1,\n  "b": [1, 2, 3]\n}',
+        "ends with a line break\n",
+    ],
+)
+def test_ordinary_cell_of_several_lines_needs_no_option(read_csv, quoting, cell):
+    rows = [(1, "bolt", "plain"), (2, "nut", cell), (3, "pipe", "plain")]
+    output = io.StringIO()
+    csv.writer(output, quoting=quoting).writerows([("id", "item", "Note\n(free text)"), *rows])
+    assert read_csv(output.getvalue()) == (rows, {})
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "code,count\nid,n/a\nbox,3\n",
+        "code,name\nID,Idaho\n12,Ohio\n",
+        "code,name\n\nID,Idaho\n12,Ohio\n",
+        "code,name\nAL,Alabama\n\nID,Idaho\nOH,Ohio\n",
+        "Report\ncode;2027\nID;none\nOH;5\n",
+        ",code\n0,ID\n1,OH\n",
+        "code\nID\n18\n",
+        "code\nAL\n\nID\nOH\n",
+    ],
+)
+def test_row_below_another_header_is_no_header(read_csv, text):
+    with pytest.raises(nyala.InvalidArgument, match="--header-row"):
+        read_csv(text)
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Stock\n",
+        "Stock,\n",
+        "Stock, January 2027\n",
+        "Exported by:,Ann\n",
+        "Stock\nCreated,2027-01-13\n\n",
+        "Stock,\nOslo depot,\n,\n",
+    ],
+)
+def test_title_needs_no_option(read_csv, title):
+    assert read_csv(f"{title}id,count\n1,5\n2,6\n") == ([(1, 5), (2, 6)], {})
+
+
+@pytest.mark.parametrize(
+    "total_row",
+    [
+        "North,Q1 Total,EUR,450",
+        "North,Total,EUR,450",
+        "North,Total Q1,EUR,450",
+        "North,Subtotal,-,50",
+        "North Total,n/a,EUR,450",
+    ],
+)
+def test_subtotal_that_does_not_add_up_is_rejected(read_csv, total_row):
+    rows = [("North", "Jan", "EUR", 100), ("North", "Feb", "EUR", 200), ("West", "Apr", "EUR", 7)]
+    lines = ["region,id,currency,amount", *(",".join(map(str, row)) for row in rows)]
+    text = "\n".join([*lines[:3], total_row, lines[3]])
+    actual_rows, rejections = read_csv(text)
+    assert actual_rows == rows and "--total-rows" in rejections[4]
+    assert read_csv(text, total_rows="skip") == (rows, {})
+    assert len(read_csv(text, total_rows="keep")[0]) == 4
+
+
+@pytest.mark.parametrize("mode", ["reject", "skip"])
+@pytest.mark.parametrize("label", ["Q1 Sum", "Q1 Average", "Dim Sum"])
+def test_label_that_may_be_data_is_neither_stored_nor_skipped(read_csv, label, mode):
+    rows, rejections = read_csv(f"id,v\na,100\nb,200\n{label},170\nc,7\n", total_rows=mode)
+    assert len(rows) == 3 and "--total-rows keep" in rejections[4]
+
+
+@pytest.mark.parametrize(
+    ("text", "key"),
+    [
+        ("name,id,price\nSoap,5017,3\nColgate Total,9203,4\nTea,1188,2\n", ["id"]),
+        ("name,rank,price\nShell,11,3\nEni,12,9\nTotal,13,4\nBP,14,2\n", GENERATED_KEY),
+        ("id,name,price\nA7,Soap,3\nB2,Colgate Total,4\nC9,Total Recall,2\n", ["id"]),
+    ],
+)
+def test_row_with_its_own_key_or_serial_number_is_no_total(read_csv, text, key):
+    rows, rejections = read_csv(text, key)
+    assert (len(rows), rejections) == (text.count("\n") - 1, {})
+
+
+@pytest.mark.parametrize("header", ["ID,NET_KG", "Id, Net Kg", '\ufeff"ID","net-kg"'])
+def test_repeated_header_in_another_spelling_is_skipped(read_csv, header):
+    assert read_csv(f"id,net_kg\n1,950\n{header}\n2,87\n") == ([(1, 950), (2, 87)], {})
+
+
+@pytest.mark.parametrize("mode", [None, "skip"])
+@pytest.mark.parametrize(
+    "text",
+    [
+        "id,kg\n1,950\nkg,id\n87,2\n",
+        "id,kg,city\n1,950,Oslo\nID,City,KG\n2,Bern,87\n",
+        "id,city\nAnn,Oslo\ncity,id\nBern,Bob\n",
+        "id,kg\n1,950\nid,lb\n2,87\n",
+        "name,id,kg\nAnn,1,950\ncity,kg,id\nOslo,87,2\n",
+    ],
+)
+def test_header_with_other_columns_stops_the_import(read_csv, text, mode):
+    with pytest.raises(nyala.InvalidArgument, match=r"other columns.*--repeated-headers keep"):
+        read_csv(text, repeated_headers=mode)
+    assert len(read_csv(text, repeated_headers="keep")[0]) == 3
+
+
+def test_data_row_with_the_name_of_a_column_is_no_header(read_csv):
+    text = "id,count\nname,5\nid,7\ncount,NA\nsize,2\n"
+    assert read_csv(text) == ([("name", 5), ("id", 7), ("count", None), ("size", 2)], {})
+
+
+@pytest.mark.parametrize("texts", [["1.1", "1.10"], ["3.10", "2", "3.9", "3.11"]])
+def test_version_numbers_need_a_type(read_csv, texts):
+    text = "id,v\n" + "".join(f"{index},{each}\n" for index, each in enumerate(texts))
+    with pytest.raises(nyala.InvalidArgument, match=r"\.10.*--column v:string.*v:float64"):
+        read_csv(text)
+    assert read_csv(text, column_types={"v": pa.string()})[0] == list(enumerate(texts))
+
+
+@pytest.mark.parametrize(
+    "texts", [["1.10", "1.25"], ["1.1", "1.15", "1.0"], ["19.90", "2.5"], ["1.1", "1.10", "1.05"]]
+)
+def test_decimal_numbers_need_no_type(read_csv, texts):
+    text = "id,v\n" + "".join(f"{index},{each}\n" for index, each in enumerate(texts))
+    assert read_csv(text) == (list(enumerate(map(float, texts))), {})
+
+
+@pytest.mark.parametrize("text", ["1234567.1234567893", "12345678.1234567893", "9.000000000000003"])
+def test_last_digit_of_a_csv_number_is_kept(read_csv, text):
+    assert read_csv(f"id,v\n1,{text}\n") == ([(1, text)], {})
+    rows, rejections = read_csv(f"id,v\n1,{text}\n", column_types={"v": pa.float64()})
+    assert not rows and "rounded" in rejections[2]
+
+
+def test_exact_number_that_is_also_the_text_of_a_float_needs_a_type(read_csv):
+    with pytest.raises(nyala.InvalidArgument, match=r"1234567892.*--column v:string"):
+        read_csv("id,v\n1,12345678.1234567892\n2,1.5\n")
+    rows = [(index, 1e7 + index / 7) for index in range(20)]
+    text = "".join(f"{index},{value:.10f}\n" for index, value in rows)
+    assert read_csv(f"id,v\n{text}") == (rows, {})
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "id,v\n1,'=A1\n",
+        '"id","v"\n1,"\'-x"\n2,plain\n',
+        '"id","v"\n1,"\'@x"\n2,"=A1"\n',
+        '"id","v"\n1,"\'-5"\n',
+    ],
+)
+def test_apostrophe_outside_an_export_needs_an_option(read_csv, text):
+    with pytest.raises(nyala.InvalidArgument, match=r"--unescape-formulas.*--no-unescape-formulas"):
+        read_csv(text)
+    kept_cell = read_csv(text, unescape_formulas=False)[0][0][1]
+    assert kept_cell == "'" + read_csv(text, unescape_formulas=True)[0][0][1]
+
+
+@in_one_block
+def test_export_needs_no_option(read_csv):
+    texts = ["=A1", "'=A1", "'-5", "-5", "+47 1", "\tx", "'tis", "a\n2,b", "", None]
+    batch = pa.record_batch({"id": range(-5, 5), "@v": texts})
+    output = pa.BufferOutputStream()
+    write_csv(output, batch.schema, [batch])
+    assert read_csv(output.getvalue().to_pybytes().decode()) == (list(enumerate(texts, -5)), {})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An export has the same bytes")
+def test_known_issue_apostrophe_in_the_layout_of_an_export_is_kept(read_csv):
+    assert read_csv('"id","v"\n1,"\'=A1"\n')[0] == [(1, "'=A1")]
+
+
+def test_create_prints_the_replication_factor(run_nyala, client, table_name, tmp_path):
+    (tmp_path / "a.csv").write_text("id\n1\n")
+    message = run_nyala("table", "import", table_name, tmp_path / "a.csv", "--create").stderr
+    replication_factor = client.open_table(table_name).description.replication_factor
+    assert f"with replication factor {replication_factor}" in message
