@@ -1,6 +1,7 @@
 #include "standby/change_applier.h"
 
 #include <algorithm>
+#include <functional>
 #include <string>
 #include <utility>
 
@@ -13,6 +14,8 @@ namespace {
 constexpr uint64_t kWriteBytes = 1 * kMiB;  // Smaller slices share a write.
 // The stream stops at the target from this fraction of the limit on, since it has read ahead.
 constexpr uint64_t kHorizonDivisor = 4;
+// The writes wait for the source's counter this long, or twice as long as its last call has taken.
+constexpr Duration kMinCounterWait = 500ms;
 
 Timestamp GetRowTimestamp(const ColumnBatch& batch, uint32_t row_index) {
   const schema::ColumnData& column = batch.columns()[batch.columns().size() - 2];
@@ -107,13 +110,13 @@ void ChangeApplier::ReadBatch() {
 
 void ChangeApplier::Advance() {
   if (failures_.has_failed()) return;
-  if (!is_busy_ && has_checkpoint_at_target_) {
+  if (!is_busy_ && has_round_ended_) {
     // The horizon has kept the resolved timestamp near the last target.
     RaiseTarget(std::exchange(has_horizon_, false)
                     ? std::max(resolved_timestamp_, max_held_timestamp_)
                     : resolved_timestamp_);
   }
-  const bool is_round_ending = resolved_timestamp_ >= target_ && !has_checkpoint_at_target_;
+  const bool is_round_ending = resolved_timestamp_ >= target_ && !has_round_ended_;
   if (next_batch_ && (next_batch_->table == description_ ||
                       (!is_busy_ && !is_round_ending && AdoptDescription()))) {
     AcceptRows(*std::exchange(next_batch_, std::nullopt));
@@ -126,8 +129,7 @@ void ChangeApplier::Advance() {
     if (!ListReplacedRanges().empty()) return RestartWithEarlyDrop();
   }
   if (held_bytes_ >= options_.max_held_bytes / kHorizonDivisor) has_horizon_ = true;
-  stream_->SetHorizon(has_horizon_ && !has_checkpoint_at_target_ ? std::optional(target_)
-                                                                 : std::nullopt);
+  stream_->SetHorizon(has_horizon_ && !has_round_ended_ ? std::optional(target_) : std::nullopt);
   if (!is_busy_) WriteReadyRows();
   UpdateResumeTimestamp();
   if (!is_busy_ && is_round_ending && !session_.HasWrites()) EndRound();
@@ -265,7 +267,7 @@ void ChangeApplier::AcceptRows(ChangeBatch batch) {
 void ChangeApplier::RaiseTarget(Timestamp timestamp) {
   if (timestamp <= target_) return;
   target_ = timestamp;
-  has_checkpoint_at_target_ = false;
+  has_round_ended_ = false;
   for (RowSlice& slice : held_slices_) {
     ReleaseRows(slice);
     if (slice.row_indexes.empty()) held_bytes_ -= GetMemoryBytes(slice);
@@ -313,17 +315,51 @@ void ChangeApplier::UpdateResumeTimestamp() {
 
 // The counter shows that the round's changes continue those of the last checkpoint.
 void ChangeApplier::EndRound() {
+  // The rows of a range that replaces a pending one cannot be written before the checkpoint.
+  const bool may_skip = ListReplacedRanges().empty();
+  if (counter_call_ != CounterCall::kNone) {
+    if (may_skip) SkipCheckpoint();
+    return;
+  }
   is_busy_ = true;
-  AdvanceSourceCounter(
-      source_, session_.state(), progress_, options_.call_timeout, failures_.Then([this] {
-        FetchSnapshotTimestamp(session_.client(), options_.work_timeout,
-                               failures_.Then([this](Timestamp now) { CommitCheckpoint(now); }));
-      }));
+  counter_call_ = CounterCall::kAwaited;
+  const MonotonicTime start_time = source_.runtime.clock.GetMonotonicTime();
+  if (may_skip) {
+    counter_timer_.Start(start_time + std::max(kMinCounterWait, 2 * counter_latency_), [this] {
+      counter_call_ = CounterCall::kOverdue;
+      SkipCheckpoint();
+    });
+  }
+  AdvanceSourceCounter(source_, session_.state(), progress_, options_.call_timeout,
+                       std::bind_front(&ChangeApplier::FinishCounterCall, this, start_time));
+}
+
+void ChangeApplier::FinishCounterCall(MonotonicTime start_time, const absl::Status& status) {
+  counter_timer_.Cancel();
+  const bool is_awaited = std::exchange(counter_call_, CounterCall::kNone) == CounterCall::kAwaited;
+  if (failures_.has_failed()) return;
+  if (!status.ok() && !client::IsTransient(status)) return failures_.Fail(status);
+  if (status.ok()) counter_latency_ = source_.runtime.clock.GetMonotonicTime() - start_time;
+  if (!status.ok() && is_awaited) {
+    if (!ListReplacedRanges().empty()) return failures_.Fail(status);
+    return SkipCheckpoint();
+  }
+  if (!is_awaited) return Advance();
+  FetchSnapshotTimestamp(session_.client(), options_.work_timeout,
+                         failures_.Then([this](Timestamp now) { CommitCheckpoint(now); }));
+}
+
+// The source's tablets take writes without its masters. As in a catch-up, the standby gets them,
+// and keeps its last checkpoint.
+void ChangeApplier::SkipCheckpoint() {
+  is_busy_ = false;
+  has_round_ended_ = true;
+  Advance();
 }
 
 void ChangeApplier::CommitCheckpoint(Timestamp standby_timestamp) {
   is_busy_ = false;
-  has_checkpoint_at_target_ = true;
+  has_round_ended_ = true;
   proto::StandbyProgress progress;
   progress.set_source_timestamp(target_);
   progress.set_standby_timestamp(standby_timestamp);

@@ -17,7 +17,7 @@ namespace nyala::standby {
 // A round has a *target*, a timestamp of the source. It writes the changes up to the target, and
 // holds the later ones. Once the stream has resolved the target and the writes have ended, a
 // snapshot of the standby equals the source's at the target, and the two timestamps are a
-// *checkpoint*.
+// *checkpoint*. A round ends without one while the source's masters do not answer.
 //
 // A drop of a range is *pending* until a checkpoint at or after it, and is committed together with
 // that. Until then the previous checkpoint needs the range.
@@ -35,6 +35,9 @@ class ChangeApplier {
   void Start();
 
  private:
+  // Of the call that precedes a checkpoint. The answer to an overdue one permits none.
+  enum class CounterCall { kNone, kAwaited, kOverdue };
+
   void OpenStream();
   void ReopenStreamLater();
   void ReadBatch();
@@ -56,6 +59,8 @@ class ChangeApplier {
   void WriteReadyRows();
   void UpdateResumeTimestamp();
   void EndRound();
+  void FinishCounterCall(MonotonicTime start_time, const absl::Status& status);
+  void SkipCheckpoint();
   void CommitCheckpoint(Timestamp standby_timestamp);
   // Sets `has_free_name_` if the standby has its interim name, and no table has the source's.
   void CheckSourceName();
@@ -80,10 +85,13 @@ class ChangeApplier {
   std::optional<Rollback> rollback_;
   bool is_checking_name_ = false;
   bool has_free_name_ = false;
+  CounterCall counter_call_ = CounterCall::kNone;
+  Duration counter_latency_{};
+  Timer counter_timer_{source_.runtime.executor};
 
   Timestamp target_ = 0;  // The standby has no later change.
   Timestamp resolved_timestamp_ = 0;
-  bool has_checkpoint_at_target_ = false;
+  bool has_round_ended_ = false;
   bool has_horizon_ = false;  // For the rest of the round, the stream stops at the target.
   bool is_busy_ = false;      // With a checkpoint or an alteration, so nothing may be written.
   std::deque<RowSlice> held_slices_;  // In the stream's order.

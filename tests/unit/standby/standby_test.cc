@@ -726,6 +726,32 @@ TEST_P(AbandonedPromotionTest, ReplicationResumesOnlyAfterAPlannedOne) {
 
 INSTANTIATE_TEST_SUITE_P(All, AbandonedPromotionTest, testing::Bool());
 
+TEST_F(StandbyTest, RowsArriveWhileTheSourceLacksItsMasters) {
+  StartReplication(DefineHashTable(), MakePairs(0, 10));
+  const auto masters = std::span(sites_.source().servers).first(2);
+  for (SimulatedNode* master : masters) master->Crash(CrashKind::kKill);
+  sites_.world().RunFor(1s);
+  const auto get_checkpoint = [&] {
+    return sites_.ListStandbyTables().at(0).state().progress().source_timestamp();
+  };
+  const Timestamp checkpoint = get_checkpoint();
+  for (int row_count = 20; row_count <= 300; row_count += 10) {
+    WriteSource(MakePairs(row_count - 10, row_count));
+    sites_.world().RunFor(1s);
+    ASSERT_EQ(ScanStandby(), MakePairs(0, row_count));
+  }
+  EXPECT_EQ(get_checkpoint(), checkpoint);
+
+  for (SimulatedNode* master : masters) master->Start();
+  ASSERT_TRUE(sites_.WaitForCheckpoints());
+  for (SimulatedNode* master : masters) master->Crash(CrashKind::kKill);
+  WriteSource(MakePairs(300, 310));
+  sites_.world().RunFor(5s);
+  EXPECT_EQ(ScanStandby(), MakePairs(0, 310));
+  ASSERT_THAT(sites_.Promote({.table_name = "events", .is_source_lost = true}), IsOk());
+  EXPECT_EQ(ScanStandby(), MakePairs(0, 300));
+}
+
 TEST_F(StandbyTest, StandbyLearnsTheMastersOfItsSource) {
   source_ = sites_.CreateTable(DefineHashTable());
   std::vector<std::string>& addresses = sites_.source().master_addresses;

@@ -1,0 +1,17 @@
+# Without the source's masters, a standby got no rows
+
+**Found** by an independent model tester, as a regression of the source's counter. With two of three masters down for 20 s, the standby had 100 of
+2,100 acknowledged rows, also after `--keep-later-changes`.
+
+**Cause.** `ChangeApplier::EndRound()` blocked all writes until the counter's call returned. Its timeout ended the session, and a new one needs the masters.
+
+**Fix.** The writes wait for the call for 500 ms, or twice its last duration. Then rounds end without a checkpoint until it returns. The answer to an
+overdue call permits no checkpoint, since rows were written after its start. A promotion still returns to the last checkpoint.
+
+**Rejected.** Skipping the checkpoint only after the call's timeout would write rows once in 10 s. A short fixed timeout would leave a distant source
+without any checkpoint.
+
+**Test.** `StandbyTest.RowsArriveWhileTheSourceLacksItsMasters`.
+
+**Remains.** A new session, an alteration, and the drop of a range that another one replaces still need the masters. So a replicator that restarts during
+the outage, or is in the middle of such DDL at its start, waits for them.
