@@ -20,4 +20,4 @@ witness's empty address counted as another machine, and became the sole witness 
 
 **Cost.** A server that moves while all masters move cannot start without them.
 
-**Open.** A server that does not return after such a move has no address, so commands cannot name it. The copy keeps the cluster ID, so a list with masters of both is not detected. A master that is added to the copy trusts the catalog's addresses.
+**Open.** The copy keeps the cluster ID, so a list with masters of both is not detected. A master that is added to the copy trusts the catalog's addresses.

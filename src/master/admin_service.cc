@@ -57,7 +57,7 @@ std::string DescribeDependentTablet(const MasterContext& context, ServerId serve
     if (!unavailable_id || remaining_count >= GetMajority(voter_count)) continue;
     return absl::StrFormat(
         "tablet %d needs it for a majority, while %s is down or in maintenance mode",
-        tablet_id.value(), context.GetTabletServerAddress(unavailable_id).address());
+        tablet_id.value(), context.GetServerName(unavailable_id));
   }
   return {};
 }
@@ -107,14 +107,21 @@ proto::GetClusterStatusResponse AdminService::DescribeCluster() const {
   proto::GetClusterStatusResponse response;
   response.set_cluster_id(context_.host.GetClusterId().value());
   response.set_leader_master_id(context_.host.GetServerId().value());
+  const auto name_server = [&](proto::ServerAddress server) {
+    if (server.address().empty()) {
+      response.add_unroutable_server_ids(server.server_id());
+      server.set_address(context_.GetServerName(ServerId(server.server_id())));
+    }
+    return server;
+  };
   for (proto::ServerAddress& master : context_.ListMasters()) {
-    *response.add_masters() = std::move(master);
+    *response.add_masters() = name_server(std::move(master));
   }
   for (const auto& [server_id, server] : context_.view.servers()) {
     if (!context_.view.IsServerListed(server)) continue;
     const ServerLoad& load = context_.catalog.load().GetServerLoad(server_id);
     proto::ServerStatus& output = *response.add_tservers();
-    *output.mutable_server() = context_.GetTabletServerAddress(server_id);
+    *output.mutable_server() = name_server(context_.GetTabletServerAddress(server_id));
     output.set_location(server.location);
     *output.mutable_info() = server.info;
     output.set_is_lost(server.state == ServerState::kLost);

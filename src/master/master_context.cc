@@ -68,6 +68,13 @@ proto::ServerAddress MasterContext::GetTabletServerAddress(ServerId server_id) c
   return address;
 }
 
+std::string MasterContext::GetServerName(ServerId server_id) const {
+  const ServerView* server = view.FindServer(server_id);
+  std::string name = server != nullptr ? server->address : host.GetServerAddress(server_id);
+  if (name.empty()) name = host.GetFormerAddress(server_id);
+  return name.empty() ? FormatServerId(server_id) : name;
+}
+
 LogIndex MasterContext::ProposeCommand(proto::CatalogCommand command) const {
   replication::Replica* replica = FindCatalogReplica();
   if (replica == nullptr) return 0;

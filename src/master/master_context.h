@@ -31,6 +31,9 @@ struct MasterContext {
   proto::MasterList GetMasterList() const;
 
   proto::ServerAddress GetTabletServerAddress(ServerId server_id) const;
+  // For operators, and not for calls: the last known address of a master or tablet server, also one
+  // from before a relocation. Without any, its ID.
+  std::string GetServerName(ServerId server_id) const;
 
   // Returns the command's index, or 0 if leadership is lost. A caller needs no callback: it
   // compares the index with `applied_index` in its next step, and reads the outcome from `catalog`.

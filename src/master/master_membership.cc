@@ -113,7 +113,8 @@ absl::StatusOr<bool> MasterMembership::AddMaster(const std::string& address,
   if (configuration.FindMember(server_id) != nullptr) return true;
   ServerId replaced_id;
   for (const proto::ServerAddress& master : context_.ListMasters()) {
-    if (master.address() == address) replaced_id = ServerId(master.server_id());
+    const ServerId master_id(master.server_id());
+    if (context_.GetServerName(master_id) == address) replaced_id = master_id;
   }
   if (!replaced_id && configuration.members.size() >= kMaxReplicationFactor) {
     return absl::FailedPreconditionError(
@@ -126,7 +127,7 @@ absl::StatusOr<bool> MasterMembership::AddMaster(const std::string& address,
 absl::StatusOr<bool> MasterMembership::RemoveMaster(const std::string& address) {
   const Configuration configuration = context_.GetMasterConfiguration();
   for (const proto::ServerAddress& master : context_.ListMasters()) {
-    if (master.address() != address) continue;
+    if (context_.GetServerName(ServerId(master.server_id())) != address) continue;
     if (configuration.HasPendingChange()) return false;
     if (configuration.members.size() == 1) {
       return absl::FailedPreconditionError(

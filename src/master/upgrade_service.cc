@@ -28,8 +28,9 @@ void UpgradeService::RunStep() {
 std::vector<UpgradeService::ServerRelease> UpgradeService::ListServerReleases() const {
   std::vector<ServerRelease> servers;
   for (const proto::ServerAddress& master : context_.ListMasters()) {
+    const ServerId master_id(master.server_id());
     ServerRelease& server = servers.emplace_back(ServerRelease{
-        .server_id = ServerId(master.server_id()), .address = master.address(), .is_master = true});
+        .server_id = master_id, .address = context_.GetServerName(master_id), .is_master = true});
     const auto status = context_.master_statuses.find(server.server_id);
     if (status == context_.master_statuses.end()) continue;
     server.is_live = status->second.is_live();

@@ -72,6 +72,8 @@ class Host : public ReplicaRegistry, public BootValidator, public RecoveryServic
   // across restarts.
   virtual bool IsRelocated() const = 0;
   virtual void FinishRelocation() = 0;
+  // The last address that a master has forgotten in this way, or empty. It must not be dialed.
+  virtual std::string GetFormerAddress(ServerId server_id) const = 0;
 
   // Runs `task` once everything that the host has recorded so far is durable.
   virtual void RunAfterSync(Task task) = 0;

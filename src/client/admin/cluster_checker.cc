@@ -155,9 +155,11 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
     proto::GetServerStatusRequest request;
     request.set_include_replicas(true);
     request.set_is_for_health_check(true);
+    const bool is_routable =
+        std::ranges::count(cluster_.unroutable_server_ids(), server_id.value()) == 0;
     ++pending_call_count_;
     context_.rpc_client().Call<proto::GetServerStatusResponse>(
-        {.address = call.server->address(),
+        {.address = is_routable ? call.server->address() : "",
          .cluster_id = context_.cluster_id(),
          .server_id = server_id},
         proto::METHOD_GET_SERVER_STATUS, request, {},

@@ -214,7 +214,7 @@ absl::StatusOr<RecoverySource> SurvivorSurveyor::ChooseSource(
     return absl::FailedPreconditionError(absl::StrFormat(
         "the release on %s would delete rows that only it may have; upgrade that server, and "
         "repeat the command",
-        context_.GetTabletServerAddress(server_id).address()));
+        context_.GetServerName(server_id)));
   }
   // Release 0.3.0 neither joins survivors nor revokes requests.
   if (context_.catalog.feature_level() < kFencingFeatureLevel &&
@@ -230,7 +230,7 @@ absl::StatusOr<RecoverySource> SurvivorSurveyor::ChooseSource(
   }
   return absl::UnavailableError(
       absl::StrFormat("%s may still be running an earlier recovery; repeat the command",
-                      context_.GetTabletServerAddress(previous_id).address()));
+                      context_.GetServerName(previous_id)));
 }
 
 absl::StatusOr<std::vector<RecoveryCandidate>> SurvivorSurveyor::ListCandidates(
@@ -241,7 +241,7 @@ absl::StatusOr<std::vector<RecoveryCandidate>> SurvivorSurveyor::ListCandidates(
       unverified != survey.unverified_replicas.end()) {
     return absl::UnavailableError(
         absl::StrFormat("%s has not verified its replica yet; repeat the command",
-                        context_.GetTabletServerAddress(unverified->second).address()));
+                        context_.GetServerName(unverified->second)));
   }
 
   ServerIds member_ids;
@@ -259,7 +259,7 @@ absl::StatusOr<std::vector<RecoveryCandidate>> SurvivorSurveyor::ListCandidates(
     const bool is_lost = survey.lost_ids.contains(member_id);
     const ServerId server_id = is_lost ? FindSuccessor(member_id) : member_id;
     if (!server_id) continue;
-    const std::string address = context_.GetTabletServerAddress(server_id).address();
+    const std::string address = context_.GetServerName(server_id);
     if (is_lost) {
       if (!survey.quarantined_replicas.contains(server_id)) {
         return absl::UnavailableError(absl::StrFormat(

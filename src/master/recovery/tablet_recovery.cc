@@ -66,7 +66,7 @@ void TabletRecovery::CommitSurvivors(const RecoveryRef& recovery) {
     CopyRecord(survivor.record(), result);
     result.set_is_corrupt(source->replica.is_corrupt);
     if (const ServerId id = surveyor_.FindUnreadableLog(survey, tablet_id, source->replica)) {
-      result.set_unreadable_log_address(context_.GetTabletServerAddress(id).address());
+      result.set_unreadable_log_address(context_.GetServerName(id));
     }
   }
   if (recovery->request.is_dry_run()) return Respond(*recovery);

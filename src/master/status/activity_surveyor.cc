@@ -66,7 +66,7 @@ void AddNames(const MasterContext& context, proto::GetActivityResponse& activity
     for (proto::Usage& usage : *usages) usage.set_name(get_table_name(usage.table_id()));
   }
   for (proto::Usage& usage : *activity.mutable_servers()) {
-    usage.set_name(context.GetTabletServerAddress(ServerId(usage.id())).address());
+    usage.set_name(context.GetServerName(ServerId(usage.id())));
   }
 }
 

@@ -44,6 +44,9 @@ void MasterMonitor::PollMaster(const proto::ServerAddress& master) {
         polled_ids_.erase(master_id);
         proto::ServerStatus& status = context_.master_statuses[master_id];
         *status.mutable_server() = master;
+        if (master.address().empty()) {
+          status.mutable_server()->set_address(context_.GetServerName(master_id));
+        }
         status.set_is_live(reply.ok() && reply->message.is_active());
         if (!reply.ok()) return status.mutable_info()->clear_missing_witnesses();
         *status.mutable_info() = reply->message.info();

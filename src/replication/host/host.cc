@@ -126,6 +126,9 @@ class AssembledHost final : public Host {
   void RaiseMasterEpoch(Timestamp epoch) override { server_state_.RaiseMasterEpoch(epoch); }
   bool IsRelocated() const override { return server_state_.identity().is_relocated(); }
   void FinishRelocation() override { server_state_.FinishRelocation(); }
+  std::string GetFormerAddress(ServerId server_id) const override {
+    return server_state_.GetFormerAddress(server_id);
+  }
 
   void RunAfterSync(Task task) override { log_.RunAfterSync(std::move(task)); }
 

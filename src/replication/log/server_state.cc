@@ -14,6 +14,9 @@ namespace {
 constexpr Timestamp kClockBoundLead = Duration(1s).count();
 // After a restart, history expires later by the downtime and by up to this.
 constexpr Duration kClockGapsLogDelay = 10min;
+// A lagging replica gets entries from before a relocation later, and a scan may have moved their
+// timestamps 10 s ahead of the wall clocks.
+constexpr Timestamp kRelocationTimestampLead = Duration(12s).count();
 
 // Release 0.5.0 stores no list, and a rebuilt log may lack it.
 proto::ClockGapList GetClockGapList(const RecoveredServer& recovered) {
@@ -42,7 +45,7 @@ ServerState::ServerState(HostEnvironment& environment, SharedLog& log, Recovered
     identity_ = *std::move(recovered.identity);
     *identity_.add_earlier_boots() =
         MakeLogPosition(identity_.boot_id(), log_.file_log().GetSyncedOffset());
-    if (DetectRelocation()) ForgetAddresses();
+    if (DetectRelocation()) ForgetAddresses(recovered.clock);
   } else {
     identity_.set_format_version(kFormatVersion);
     identity_.set_is_master(environment.options.is_master);
@@ -74,15 +77,27 @@ bool ServerState::DetectRelocation() const {
          std::ranges::none_of(options.master_addresses, is_known);
 }
 
-void ServerState::ForgetAddresses() {
+void ServerState::ForgetAddresses(Timestamp last_timestamp) {
   environment_.runtime.logger.LogWarning(
       "This server's address and all of its --masters differ from those of its last start, so it "
       "ignores the %d stored addresses of other servers",
       addresses_.size());
   for (const auto& [server_id, address] : std::exchange(addresses_, {})) {
     forgotten_ids_.push_back(server_id);
+    if (is_master()) *identity_.add_former_addresses() = MakeServerAddress(server_id, address);
   }
-  identity_.set_is_relocated(true);
+  identity_.set_is_relocated(is_master());
+  identity_.set_relocation_timestamp(
+      std::max<Timestamp>(last_timestamp, environment_.runtime.clock.GetWallTimeNanos()) +
+      kRelocationTimestampLead);
+}
+
+std::string ServerState::GetFormerAddress(ServerId server_id) const {
+  std::string address;
+  for (const proto::ServerAddress& former : identity_.former_addresses()) {
+    if (former.server_id() == server_id.value()) address = former.address();
+  }
+  return address;
 }
 
 void ServerState::FinishRelocation() {

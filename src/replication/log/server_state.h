@@ -41,6 +41,7 @@ class ServerState {
 
   // See Host::IsRelocated().
   void FinishRelocation();
+  std::string GetFormerAddress(ServerId server_id) const;
 
   FeatureLevel GetFeatureLevel() const;
   FeatureLevel synced_feature_level() const { return synced_feature_level_; }
@@ -102,7 +103,7 @@ class ServerState {
 
  private:
   bool DetectRelocation() const;
-  void ForgetAddresses();
+  void ForgetAddresses(Timestamp last_timestamp);
   bool IsAddressDurable(ServerId server_id) const;
   void AppendAddress(ServerId server_id);
 

@@ -212,7 +212,7 @@ void HostedReplica::ApplyCommittedEntries() {
       state_machine_->Apply(
           {group_.applied_index(), entry.term, entry.timestamp, std::move(entry.payload)});
     } else if (entry.type == raft::EntryType::kConfiguration) {
-      LearnAddressOfLearner(entry.payload.view());
+      LearnAddressOfLearner(entry);
       environment_.delegate->OnReplicaChanged(tablet_id_);
     }
   }
@@ -292,10 +292,10 @@ void HostedReplica::FinishStagedCommands(StagedCommands& commands) {
 }
 
 // A later leader may never have heard from the learner, and no master may be there to ask.
-void HostedReplica::LearnAddressOfLearner(std::string_view configuration_entry) {
-  // The entry may precede the relocation, and name a server of the original cluster.
-  if (dependencies_.server_state.identity().is_relocated()) return;
-  ByteReader reader(configuration_entry);
+void HostedReplica::LearnAddressOfLearner(const raft::Entry& entry) {
+  // An entry from before a relocation names a server of the original cluster.
+  if (entry.timestamp < dependencies_.server_state.identity().relocation_timestamp()) return;
+  ByteReader reader(entry.payload.view());
   const raft::Configuration configuration = raft::DecodeConfiguration(reader);
   if (const raft::Member* learner = configuration.FindLearner()) {
     dependencies_.transport.SetAddressIfUnknown(

@@ -171,7 +171,7 @@ class HostedReplica final : public Replica, private raft::Environment {
   void UpdateLeaderStall();
   void RecordAppliedEntry(const raft::Entry& entry);
   bool HasUnreportedLeadership() const;
-  void LearnAddressOfLearner(std::string_view configuration_entry);
+  void LearnAddressOfLearner(const raft::Entry& entry);
   void ReportLeadership();
   void ReportFailedVoter();
   void SetPeers(ServerIdList peer_ids);

@@ -1,4 +1,5 @@
 // A cold copy of all data directories that starts beside its original, at other addresses.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "unit/master/model/table_requests.h"
@@ -77,6 +78,41 @@ class CopiedClusterTest : public ::testing::Test {
     });
   }
 
+  // Returns the response of the copy's leader, if it has one.
+  template <typename Response>
+  std::optional<Response> CallCopy(proto::Method method,
+                                   const google::protobuf::MessageLite& request) {
+    for (const TestServer& server : copies_) {
+      if (server.master == nullptr) continue;
+      const auto response = cluster_.CallServer<Response>(server, method, request);
+      if (response.ok() && !response->has_error()) return *response;
+    }
+    return std::nullopt;
+  }
+
+  proto::GetClusterStatusResponse GetStatusOfCopy() {
+    return CallCopy<proto::GetClusterStatusResponse>(proto::METHOD_GET_CLUSTER_STATUS,
+                                                     proto::GetClusterStatusRequest())
+        .value();
+  }
+
+  // Starts the original, and twice all servers of the copy but one. Returns the copy's status.
+  proto::GetClusterStatusResponse RestartCopyWithout(size_t missing_index) {
+    StartServers(cluster_.masters);
+    StartServers(cluster_.tservers);
+    for (int start_count = 0; start_count < 2; ++start_count) {
+      for (size_t index = 0; index < copies_.size(); ++index) {
+        if (copies_[index].node.is_running()) copies_[index].node.Crash(CrashKind::kKill);
+        if (index != missing_index) copies_[index].node.Start();
+      }
+      cluster_.world.RunFor(20s);
+    }
+    proto::GetClusterStatusResponse status = GetStatusOfCopy();
+    EXPECT_THAT(status.unroutable_server_ids(),
+                testing::ElementsAre(original_ids_[missing_index].value()));
+    return status;
+  }
+
   TestCluster cluster_{4};
   std::deque<TestServer> copies_;
   std::vector<ServerId> original_ids_;
@@ -101,6 +137,36 @@ TEST_F(CopiedClusterTest, RestartedCopySendsNoCommandToTheOriginalOfAMissingServ
   EXPECT_EQ(DropTableOfCopy(), 1);
   cluster_.world.RunFor(10s);
   ExpectIntactOriginal();
+}
+
+TEST_F(CopiedClusterTest, MissingTabletServerIsNamedByItsFormerAddress) {
+  const proto::GetClusterStatusResponse status = RestartCopyWithout(copies_.size() - 1);
+  std::vector<std::string> addresses;
+  for (const auto& tserver : status.tservers()) addresses.push_back(tserver.server().address());
+  EXPECT_THAT(addresses, testing::Contains(cluster_.tservers.back().GetAddress()));
+}
+
+TEST_F(CopiedClusterTest, MissingMasterIsRemovedByItsFormerAddress) {
+  const proto::GetClusterStatusResponse status = RestartCopyWithout(0);
+  EXPECT_THAT(status.masters(),
+              testing::Contains(testing::Property(&proto::ServerAddress::address, "master0:1")));
+  EXPECT_THAT(status.master_group_problem(), testing::StartsWith("master0:1 does not answer"));
+
+  proto::ChangeMastersRequest request;
+  request.set_remove_address("master0:1");
+  EXPECT_TRUE(cluster_.PollUntil([&] {
+    CallCopy<proto::ChangeMastersResponse>(proto::METHOD_CHANGE_MASTERS, request);
+    return GetStatusOfCopy().masters_size() == 2;
+  }));
+  ExpectIntactOriginal();
+}
+
+TEST_F(CopiedClusterTest, RelocationEndsOnEveryServer) {
+  StartServers(copies_);
+  cluster_.world.RunFor(10s);
+  for (const TestServer& server : copies_) {
+    EXPECT_FALSE(server.GetHost().IsRelocated()) << server.node.name();
+  }
 }
 
 }  // namespace
