@@ -32,7 +32,7 @@ These still fail. None shows a lost write or a wrong answer, but each ends befor
 | 5001214 | The final write's outcome stays unknown | The budget of retry records expired the write 0.4 s after its issue, as a trace shows. The scenario shrinks the minimum age from 20 s to 249 ms. The limit is a known issue. |
 | 4900172, 5004129 | A write does not end within 300 s | Its split parent is deleted, and one voter that the client knows was replaced. The client waits for that voter for 10 minutes. The scenario keeps a parent for seconds, but leaves `tablet_confirmation_lifetime` and `unresolved_write_lifetime` at their defaults, which assume 10 minutes. |
 | 5003020, 5004712 | A server awaits its first sync for 180 s | It started while its disk was 4,684 or 1,716 times slower, and [the whole start has that price](simulation-findings.md#open-a-start-is-charged-at-the-price-of-an-overload-that-has-ended). Both pass with a timeout of 30 minutes. |
-| 5003768 | "has removed what may be a last copy" | The two victims shared only split parents, so no tablet lost its majority. The seed passes if `HoldMajorityOfATablet` skips retired replicas. |
+| 5003768 | "has removed what may be a last copy" | The two victims shared only split parents, so no tablet lost its majority. The seed passes if `HoldMajorityOfATablet` skips retired replicas, as it now does for split parents. |
 | 36, at 8b5dee9 | A server never becomes active | The documented wait for two of four witnesses, one lost and one replaced. A change of witnesses was unfinished, so the metric counted six, and the simulated operator acts only at four. The seed passes once it acts. |
 
 **Review.** The exemption of forgotten parents from the check of durable votes (5297fe4) is accepted. It begins only when the catalog

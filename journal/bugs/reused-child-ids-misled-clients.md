@@ -20,7 +20,7 @@ also in 0.5.0, so every tablet now has the checksum. That made `StoredDataTest.O
 bound for a table's last partition, and clients compute the next bucket. The first fix had that bug too, for the children of such a tablet, but no test
 had split stored data. The checksum now covers the upper range key without its bucket, and that test splits a table of each release.
 
-**Still open.** Table IDs are reused too, so a new table with equal partitions passes the check (`stale_client_writes_to_reused_table_id`).
+**Not enough.** Table IDs were reused too, so a new table with equal partitions passed the check. [That fix](restored-catalog-reuses-ids.md) removes the cause.
 
 **Rejected.** Child IDs from the time. The catalog takes each unknown ID below `next_tablet_id` for a dropped tablet, and detects its
 own rollback by a reported ID above it. One split under a rolled-back master would have defeated that detection.

@@ -11,6 +11,7 @@
 #include "master/master_membership.h"
 #include "master/placement/replica_manager.h"
 #include "master/purge/purge_service.h"
+#include "master/recovery/id_skipper.h"
 #include "master/recovery/rollback_detector.h"
 #include "master/recovery/tablet_recovery.h"
 #include "master/split/auto_splitter.h"
@@ -27,6 +28,7 @@ struct Leader {
   Leader(MasterContext& context, Term leader_term)
       : term(leader_term),
         rollback_detector(context),
+        id_skipper(context),
         catalog_writer(context),
         policy_publisher(context),
         access_service(context, policy_publisher),
@@ -52,14 +54,16 @@ struct Leader {
     replica_manager.NoteChanges(changes);
     garbage_collector.NoteChanges(changes);
 
-    if (!rollback_detector.CheckCatalog()) return;
+    if (!rollback_detector.CheckCatalog(changes)) return;
     catalog_writer.RunStep();
     policy_publisher.RunStep();
     access_service.RunStep();
-    ddl_service.RunStep();
-    operation_driver.RunStep();
-    drop_confirmer.RunStep();
-    split_service.RunStep();
+    if (id_skipper.SkipIds()) {
+      ddl_service.RunStep();
+      operation_driver.RunStep();
+      drop_confirmer.RunStep();
+      split_service.RunStep();
+    }
     split_driver.RunStep();
     parent_releaser.RunStep();
     replica_manager.RunStep(split_service.HasQueuedAutomaticKeys());
@@ -76,6 +80,7 @@ struct Leader {
   // is applied.
   LogIndex decision_index = 0;
   RollbackDetector rollback_detector;
+  IdSkipper id_skipper;
   CatalogWriter catalog_writer;
   PolicyPublisher policy_publisher;
   AccessService access_service;

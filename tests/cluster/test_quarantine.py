@@ -201,7 +201,7 @@ def test_master_group_is_rebuilt_from_an_old_backup(start_cluster, run_nyala, tm
 
     client.drop_table("dropped")
     renamed.alter(new_name="new_name")
-    create_filled_table(client, "created")
+    recovered_name = f"recovered_{create_filled_table(client, 'created').description.table_id}"
     altered.alter(drop_ranges=[(0, 50)], add_ranges=[(100, 200)])
     altered.insert(make_rows(100, 100))
     altered.alter(rename_columns={"count": "amount"})
@@ -216,12 +216,12 @@ def test_master_group_is_rebuilt_from_an_old_backup(start_cluster, run_nyala, tm
     assert "'dropped' was dropped" in plan
     assert "'altered' has altered columns" in plan
     assert "'altered' has 1 added and 1 dropped ranges" in plan
-    assert "'recovered_4' was created" in plan
+    assert f"'{recovered_name}' was created" in plan
     assert run_nyala("master", "recover", "--yes", masters=cluster.masters).stdout == plan
     client = cluster.connect()
     create_filled_table(client, "later")
     wait_until_healthy(client)
-    table_names = ["altered", "later", "old_name", "recovered_4"]
+    table_names = ["altered", "later", "old_name", recovered_name]
     assert client.list_tables() == table_names
     assert list_rows(client.open_table("altered")) == expected_rows
     for name in table_names[1:]:
@@ -285,7 +285,8 @@ def test_master_recovery_needs_every_tablet_server(start_cluster, run_nyala, tmp
     arguments = ["--lost", server.address] if is_lost else []
     result = run_nyala("master", "recover", "--yes", *arguments, masters=cluster.masters)
     assert ("is banned for good" in result.stdout) == is_lost
-    assert cluster.connect().list_tables() == ([] if is_lost else ["recovered_1"])
+    recovered_name = f"recovered_{table.description.table_id}"
+    assert cluster.connect().list_tables() == ([] if is_lost else [recovered_name])
 
 
 def test_drain_fails_while_the_server_has_omitted_replicas(start_cluster, run_nyala, tmp_path):

@@ -12,7 +12,14 @@ import pyarrow.parquet as pq
 import pytest
 
 import nyala
-from nyala.backup import Archive, create_backup, plan_backup, restore_backup, verify_backup
+from nyala.backup import (
+    Archive,
+    create_backup,
+    creating,
+    plan_backup,
+    restore_backup,
+    verify_backup,
+)
 from nyala.scan import Scan
 from support.load import (
     BATCH_ROW_COUNT,
@@ -243,7 +250,7 @@ def test_large_tablet_is_split_unless_that_is_turned_off(start_cluster):
 
 
 def test_incremental_backup_ignores_a_base_whose_tablet_ids_were_reused(
-    start_cluster, archive, tmp_path
+    start_cluster, archive, tmp_path, monkeypatch
 ):
     cluster = start_cluster(master_count=1, tserver_count=1)
     table = cluster.connect().create_table("rows", SIMPLE_SCHEMA, ["id"], replication_factor=1)
@@ -266,7 +273,19 @@ def test_incremental_backup_ignores_a_base_whose_tablet_ids_were_reused(
     client = cluster.connect()
     table = client.open_table("rows")
     split_at_ids(table, [700])
-    assert [each["tablet_id"] for each in table.list_tablets()] == undone_ids
+    new_ids = [each["tablet_id"] for each in table.list_tablets()]
+    assert not set(new_ids) & set(undone_ids)
+    # Only a cluster below feature level 5 reuses IDs, and that has no splits.
+    reused_ids = dict(zip(undone_ids, new_ids, strict=True))
+    read_base_tablets = creating._read_base_tablets
+    monkeypatch.setattr(
+        creating,
+        "_read_base_tablets",
+        lambda *arguments: {
+            (table_id, reused_ids[tablet_id]): base
+            for (table_id, tablet_id), base in read_base_tablets(*arguments).items()
+        },
+    )
     # The clocks of the restored servers may be behind the base's snapshot.
     wait_until(lambda: table.get_snapshot_timestamp() > base_timestamp)
     table.update([{"id": key, "count": -1} for key in range(400, 600)], TIMEOUT)

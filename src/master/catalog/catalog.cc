@@ -16,6 +16,11 @@ using Operation = proto::TableOperation;
 // Per table. Nothing else removes the counter of a standby whose replication has ended.
 constexpr size_t kMaxStandbyCounterCount = 64;
 
+// Each pair of `bounds` is a half-open range.
+bool IsWithinBounds(const std::vector<uint64_t>& bounds, TabletId tablet_id) {
+  return (std::ranges::upper_bound(bounds, tablet_id.value()) - bounds.begin()) % 2 != 0;
+}
+
 // Replaces the records that are older than the table's history by one that covers them all, so that
 // the list stays bounded and an expired scan still fails.
 void MergeExpiredDroppedRanges(proto::TableInfo& info) {
@@ -56,10 +61,11 @@ std::vector<int> ListDroppedRanges(const Table& table) {
 }
 
 // The time of the lost alteration is unknown, so an earlier snapshot could give other values now.
-void AdoptSchema(const proto::NewerSchema& newer, Timestamp timestamp, Table& table) {
+void AdoptSchema(const proto::NewerSchema& newer, uint64_t version, Timestamp timestamp,
+                 Table& table) {
   table.info.set_schema(newer.schema());
   table.info.set_history_retention_ms(newer.history_retention_ms());
-  table.info.set_version(table.info.version() + 1);
+  table.info.set_version(version);
   table.info.set_timestamp(timestamp);
   table.info.set_min_scan_timestamp(timestamp);
   *table.operation->mutable_target() = table.info;
@@ -206,6 +212,9 @@ absl::Status Catalog::ApplyCommand(const proto::CatalogCommand& command, Timesta
     case proto::CatalogCommand::kAdvanceStandbyCounter:
       AdvanceStandbyCounter(command.advance_standby_counter());
       break;
+    case proto::CatalogCommand::kSkipIds:
+      SkipIds(command.skip_ids());
+      break;
     case proto::CatalogCommand::kRefuseRequest:
       RecordRequest(command.refuse_request());
       break;
@@ -348,7 +357,9 @@ void Catalog::AdvanceOperation(const proto::CatalogCommand::AdvanceOperation& co
   if (operation.attempt_number() != command.attempt_number()) return;
   if (command.has_refusal()) return AbortAlteration(*table, command.refusal());
   if (std::ranges::count(operation.tablet_ids(), 0U) != 0) return;
-  if (command.has_newer_schema()) return AdoptSchema(command.newer_schema(), timestamp, *table);
+  if (command.has_newer_schema()) {
+    return AdoptSchema(command.newer_schema(), ComputeNextVersion(*table), timestamp, *table);
+  }
   if (operation.stage() == Operation::CREATING &&
       operation.first_new_tablet_id() < next_tablet_id_) {
     observer_->OnTabletsCreated(TabletId(operation.first_new_tablet_id()));
@@ -399,7 +410,7 @@ void Catalog::ConfirmDrops(const proto::CatalogCommand::ConfirmDrops& command,
   if (table == tables_.end() || table->second.operation) return;
   proto::TableInfo& info = table->second.info;
   if (info.version() != command.version()) return;
-  info.set_version(info.version() + 1);
+  info.set_version(ComputeNextVersion(table->second));
   info.set_timestamp(timestamp);
   for (proto::TableInfo::DroppedRange& record : *info.mutable_dropped_ranges()) {
     if (!record.is_provisional()) continue;
@@ -443,9 +454,30 @@ void Catalog::AdvanceStandbyCounter(const proto::AdvanceStandbyCounterRequest& r
   counter.set_value(value + 1);
 }
 
+void Catalog::SkipIds(const proto::CatalogCommand::SkipIds& command) {
+  first_unused_schema_number_ =
+      std::max(first_unused_schema_number_, command.first_schema_number());
+  next_table_id_ = std::max(next_table_id_, command.first_id());
+  if (command.first_id() <= next_tablet_id_) return;
+  std::vector<uint64_t>& bounds = skipped_tablet_id_bounds_;
+  if (bounds.empty() || bounds.back() != next_tablet_id_)
+    bounds.insert(bounds.end(), 2, next_tablet_id_);
+  bounds.back() = next_tablet_id_ = command.first_id();
+}
+
+// A new table has version 1. A later version is at least the first ID of the leader that has begun
+// the change, if that leader has skipped any.
+uint64_t Catalog::ComputeNextVersion(const Table& table) const {
+  const std::vector<uint64_t>& bounds = skipped_tablet_id_bounds_;
+  const uint64_t version = table.info.version() + 1;
+  const uint64_t first_id = table.operation ? table.operation->first_new_tablet_id() : UINT64_MAX;
+  if (version == 1 || bounds.empty() || first_id <= bounds.front()) return version;
+  return std::max(version, std::min(first_id, bounds.back()));
+}
+
 void Catalog::PublishTarget(Table& table, Timestamp timestamp, bool is_drop_provisional) {
   proto::TableInfo info = table.operation->target();
-  info.set_version(table.info.version() + 1);
+  info.set_version(ComputeNextVersion(table));
   info.set_timestamp(timestamp);
   *info.mutable_dropped_ranges() = table.info.dropped_ranges();
   if (!table.operation->is_drop()) {
@@ -678,10 +710,13 @@ bool Catalog::IsTabletKnown(TabletId tablet_id) const {
 }
 
 bool Catalog::IsTabletDropped(TabletId tablet_id) const {
-  const std::vector<uint64_t>& bounds = unknown_tablet_id_bounds_;
   return tablet_id > kCatalogTabletId && tablet_id.value() < next_tablet_id_ &&
-         !IsTabletKnown(tablet_id) &&
-         (std::ranges::upper_bound(bounds, tablet_id.value()) - bounds.begin()) % 2 == 0;
+         !IsTabletKnown(tablet_id) && !IsWithinBounds(unknown_tablet_id_bounds_, tablet_id) &&
+         !IsTabletIdSkipped(tablet_id);
+}
+
+bool Catalog::IsTabletIdSkipped(TabletId tablet_id) const {
+  return IsWithinBounds(skipped_tablet_id_bounds_, tablet_id);
 }
 
 ServerId Catalog::FindSurvivor(TabletId tablet_id) const {

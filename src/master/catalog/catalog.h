@@ -150,15 +150,19 @@ class Catalog {
   const absl::btree_set<std::string>& removed_addresses() const { return removed_addresses_; }
   const std::vector<uint64_t>& retired_master_ids() const { return retired_master_ids_; }
   const std::map<ServerId, ServerIds>& witness_lists() const { return witness_lists_; }
-  // See CatalogSnapshot for these four.
+  // See CatalogSnapshot for these five.
   FeatureLevel feature_level() const { return feature_level_; }
   const std::vector<uint64_t>& unknown_tablet_id_bounds() const {
     return unknown_tablet_id_bounds_;
+  }
+  const std::vector<uint64_t>& skipped_tablet_id_bounds() const {
+    return skipped_tablet_id_bounds_;
   }
   Timestamp recovery_timestamp() const { return recovery_timestamp_; }
   uint32_t GetFirstUnusedSchemaNumber() const { return first_unused_schema_number_; }
   const DroppedNameList& dropped_names() const { return dropped_names_; }
   const rpc::AccessPolicy& access_policy() const { return access_policy_; }
+  TableId next_table_id() const { return TableId(next_table_id_); }
   TabletId next_tablet_id() const { return TabletId(next_tablet_id_); }
 
   const Table& GetTable(TableId table_id) const { return tables_.at(table_id); }
@@ -180,6 +184,8 @@ class Catalog {
   // visible, so this is proof that its replicas may be deleted. An ID that was never assigned, or
   // only by a lost catalog, proves nothing.
   bool IsTabletDropped(TabletId tablet_id) const;
+  // Only a history that a rollback has lost can have assigned such an ID.
+  bool IsTabletIdSkipped(TabletId tablet_id) const;
   // Whether the tablet was dropped, or its children have replaced it.
   bool IsTabletRetired(TabletId tablet_id) const {
     return published_splits_.contains(tablet_id) || IsTabletDropped(tablet_id);
@@ -217,6 +223,8 @@ class Catalog {
   void ConfirmDrops(const proto::CatalogCommand::ConfirmDrops& command, Timestamp timestamp);
   void ReportStandbyProgress(const proto::ReportStandbyProgressRequest& report);
   void AdvanceStandbyCounter(const proto::AdvanceStandbyCounterRequest& request);
+  void SkipIds(const proto::CatalogCommand::SkipIds& command);
+  uint64_t ComputeNextVersion(const Table& table) const;
   void PublishTarget(Table& table, Timestamp timestamp, bool is_drop_provisional);
   void DropUnfinishedTable(Table& table, uint64_t request_id);
   void FinishOperation(TableId table_id);
@@ -256,6 +264,7 @@ class Catalog {
   std::map<TabletId, ServerId> survivor_ids_;
   std::map<TabletId, proto::RecoveryRecord> recovery_records_;
   std::vector<uint64_t> unknown_tablet_id_bounds_;
+  std::vector<uint64_t> skipped_tablet_id_bounds_;
   std::vector<uint64_t> retired_master_ids_;
   std::map<ServerId, ServerIds> witness_lists_;
   Timestamp recovery_timestamp_ = 0;

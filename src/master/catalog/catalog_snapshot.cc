@@ -105,6 +105,8 @@ absl::AnyInvocable<std::string()> Catalog::CreateSnapshotEncoder() const {
 
   snapshot.mutable_unknown_tablet_id_bounds()->Assign(unknown_tablet_id_bounds_.begin(),
                                                       unknown_tablet_id_bounds_.end());
+  snapshot.mutable_skipped_tablet_id_bounds()->Assign(skipped_tablet_id_bounds_.begin(),
+                                                      skipped_tablet_id_bounds_.end());
   snapshot.mutable_retired_master_ids()->Assign(retired_master_ids_.begin(),
                                                 retired_master_ids_.end());
 
@@ -137,6 +139,8 @@ absl::Status Catalog::RestoreSnapshot(std::string_view bytes) {
   restored.next_tablet_id_ = snapshot.next_tablet_id();
   restored.unknown_tablet_id_bounds_.assign(snapshot.unknown_tablet_id_bounds().begin(),
                                             snapshot.unknown_tablet_id_bounds().end());
+  restored.skipped_tablet_id_bounds_.assign(snapshot.skipped_tablet_id_bounds().begin(),
+                                            snapshot.skipped_tablet_id_bounds().end());
   restored.retired_master_ids_.assign(snapshot.retired_master_ids().begin(),
                                       snapshot.retired_master_ids().end());
   for (const uint64_t id : snapshot.replaced_server_ids())

@@ -147,6 +147,11 @@ class Reconciler {
     return tablet_id.value() < first_uncertain_tablet_id_ && copy_.IsTabletDropped(tablet_id);
   }
 
+  // Whether the copy cannot say what became of a tablet with this ID.
+  bool IsUncertain(TabletId tablet_id) const {
+    return tablet_id.value() >= first_uncertain_tablet_id_ || copy_.IsTabletIdSkipped(tablet_id);
+  }
+
   void AddFinding(const proto::TableInfo& info, std::string_view text) {
     result_.findings.push_back(absl::StrFormat("table '%s' %s", info.name(), text));
   }
@@ -364,8 +369,8 @@ class Reconciler {
   bool HasRecordOfLaterDrop(const ReportedTablets& reported) const {
     return std::ranges::any_of(reported, [&](const auto& entry) {
       const proto::DescribeTabletsResponse::Tablet& tablet = entry.second.description;
-      return tablet.max_dropped_tablet_id() >= first_uncertain_tablet_id_ ||
-             (tablet.is_sealed() && tablet.tablet_id() >= first_uncertain_tablet_id_);
+      return IsUncertain(TabletId(tablet.max_dropped_tablet_id())) ||
+             (tablet.is_sealed() && IsUncertain(entry.first));
     });
   }
 
@@ -374,7 +379,8 @@ class Reconciler {
                            const ReportedTablets& reported) const {
     return copy_.feature_level() >= kFencingFeatureLevel && !ranges.empty() &&
            lost_server_count_ < info.replication_factor() &&
-           reported.lower_bound(TabletId(first_uncertain_tablet_id_)) == reported.end() &&
+           std::ranges::none_of(reported,
+                                [&](const auto& entry) { return IsUncertain(entry.first); }) &&
            CountTabletsWithoutMajority(ranges) == 0;
   }
 
@@ -503,6 +509,12 @@ class Reconciler {
       }
     }
     invert_range(first_uncertain_tablet_id_, snapshot.next_tablet_id());
+    const std::vector<uint64_t>& skipped_bounds = copy_.skipped_tablet_id_bounds();
+    for (size_t index = 0; index + 1 < skipped_bounds.size(); index += 2) {
+      invert_range(std::min(skipped_bounds[index], first_uncertain_tablet_id_),
+                   std::min(skipped_bounds[index + 1], first_uncertain_tablet_id_));
+    }
+    snapshot.clear_skipped_tablet_id_bounds();
     const auto invert_certain_id = [&](TabletId id) {
       if (id.value() < first_uncertain_tablet_id_) invert_range(id.value(), id.value() + 1);
     };

@@ -86,7 +86,7 @@ EvidenceMap CollectEvidence(const Catalog& copy, const Table& table, TabletId fi
     const auto root = tablets.find(root_id);
     const bool is_root_listed = root != tablets.end() && root->second.is_listed;
     if (reported.is_omitted && !(is_root_listed && copy.IsTabletKnown(id))) continue;
-    if (id < first_uncertain_id &&
+    if (id < first_uncertain_id && !copy.IsTabletIdSkipped(id) &&
         (!copy.IsTabletKnown(id) || (!is_root_listed && copy.IsTabletRetired(id)))) {
       continue;
     }

@@ -77,7 +77,8 @@ absl::Status TabletInventory::AddResponse(const proto::DescribeTabletsResponse& 
 absl::btree_set<TabletId> TabletInventory::ListUndescribedTablets(const Catalog& copy) const {
   absl::btree_set<TabletId> tablet_ids = absent_tablet_ids;
   absl::erase_if(tablet_ids, [&](TabletId id) {
-    return id < copy.next_tablet_id() && (!copy.IsTabletKnown(id) || copy.IsTabletRetired(id));
+    return id < copy.next_tablet_id() && !copy.IsTabletIdSkipped(id) &&
+           (!copy.IsTabletKnown(id) || copy.IsTabletRetired(id));
   });
   for (const auto& [table_id, tablets] : tables) {
     for (const auto& [id, tablet] : tablets) {

@@ -25,9 +25,11 @@ std::map<std::string, size_t> ListFiles(SimulatedServer& server, const char* sub
 
 // Whether the other members of some tablet lack a quorum in the latest configuration of both
 // servers. During a move, one of the two may be a learner, or vote in only one half.
-bool HoldMajorityOfATablet(replication::Host& first, replication::Host& second) {
+bool HoldMajorityOfATablet(const SimulatedCluster& cluster, replication::Host& first,
+                           replication::Host& second) {
   const auto needs_a_victim = [&](replication::Host& host, TabletId tablet_id) {
-    if (host.FindReplica(tablet_id) == nullptr) return false;
+    // The rows of a split parent are in its children.
+    if (host.FindReplica(tablet_id) == nullptr || cluster.HasSplit(tablet_id)) return false;
     const raft::Configuration latest =
         replication::FromProto(host.SummarizeReplica(tablet_id).configuration()).value();
     return !latest.HasQuorum([&](size_t member_index) {
@@ -132,7 +134,7 @@ absl::Status DamageScenarios::QuarantineTabletMajority() {
   NYALA_RETURN_IF_ERROR(workloads_.WriteEverything(*workloads_.clients().front().session));
 
   const bool has_shared_tablet =
-      HoldMajorityOfATablet(*victims[0]->GetHost(), *victims[1]->GetHost());
+      HoldMajorityOfATablet(cluster_, *victims[0]->GetHost(), *victims[1]->GetHost());
   std::vector<std::string> addresses;
   cluster_.AddLostWitnesses(victims);
   for (SimulatedServer* server : victims) {

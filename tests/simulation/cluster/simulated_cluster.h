@@ -81,6 +81,7 @@ class SimulatedCluster {
   // included, has a leader and exactly its full number of voters, all on active servers. A split
   // tablet is never repaired, so it is left out.
   absl::Status CheckFullyReplicated() const;
+  bool HasSplit(TabletId tablet_id) const { return ownership_checker_.HasSplit(tablet_id); }
 
   // The highest applied index of each tablet, and whether all replicas have reached such indexes.
   using IndexMap = std::map<TabletId, LogIndex>;

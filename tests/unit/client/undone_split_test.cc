@@ -1,5 +1,4 @@
-// A running client knows a split that a restore of all disks has undone. The catalog then assigns
-// the children's IDs again.
+// A running client knows a split, or other DDL, that a restore of all disks has undone.
 #include <map>
 #include <string>
 
@@ -118,6 +117,50 @@ TEST_P(UndoneSplitTest, UndoneRangeIsNoRangeOfAnotherTable) {
   EXPECT_EQ(stale_client.ScanSorted().value_or(Pairs()), Pairs());
   EXPECT_THAT(stale_client.Write(Operation::kUpsert, MakePairs(200, 300, 2)), testing::Not(IsOk()));
   EXPECT_EQ(client().ScanSorted().value(), MakePairs(200, 300, 7));
+}
+
+TEST_P(UndoneSplitTest, UndoneTableIsNoOtherTable) {
+  const DiskImages images = SaveDisks();
+  TestClient& stale_client = AddClient({.scan_window_tablet_count = GetParam()});
+  ASSERT_THAT(stale_client.CreateTable(DefineHashTable(2)), IsOk());
+  ASSERT_THAT(stale_client.Write(Operation::kInsert, MakePairs(0, 10, 1)), IsOk());
+  const uint64_t undone_tablet_id = stale_client.ListTablets().back().tablet_id;
+  RestoreDisks(images);
+  CreateTable(DefineHashTable(2), MakePairs(0, 10, 7));
+
+  EXPECT_GT(client().ListTablets().front().tablet_id, undone_tablet_id);
+  EXPECT_TRUE(absl::IsNotFound(stale_client.ScanSorted().status()));
+  EXPECT_THAT(stale_client.Write(Operation::kUpsert, MakePairs(0, 10, 2)), testing::Not(IsOk()));
+  EXPECT_EQ(client().ScanSorted().value(), MakePairs(0, 10, 7));
+}
+
+TEST_P(UndoneSplitTest, UndoneColumnIsNoOtherColumn) {
+  CreateTable(DefineHashTable(1), {{1, 1}});
+  const DiskImages images = SaveDisks();
+  TestClient& stale_client = OpenOtherClient({.scan_window_tablet_count = GetParam()});
+  ASSERT_THAT(stale_client.AlterTable({.columns = {.add_columns = {MakeColumn("price")}}}), IsOk());
+  ASSERT_EQ(stale_client.GetAmount(1), 1);
+  RestoreDisks(images);
+  ASSERT_THAT(client().AlterTable({.columns = {.add_columns = {MakeColumn("count")}}}), IsOk());
+
+  EXPECT_FALSE(stale_client.ScanSorted({.columns = {{"id", "price"}}}).ok());
+  RowBatchBuilder rows({"id", "price"});
+  rows.AddRow({1, 777});
+  const WriteResult result =
+      stale_client.StartWrite(Operation::kUpdate, rows.Finish()).Await(world());
+  EXPECT_THAT(result, testing::Not(IsOk()));
+}
+
+TEST_P(UndoneSplitTest, ScanHasARangeThatWasAddedInsteadOfAnUndoneOne) {
+  CreateTable(DefineRangeTable(), MakePairs(190, 200));
+  const DiskImages images = SaveDisks();
+  TestClient& stale_client = OpenOtherClient({.scan_window_tablet_count = GetParam()});
+  ASSERT_THAT(stale_client.AlterTable({.drop_ranges = {MakeRange(0, 100)}}), IsOk());
+  ASSERT_EQ(stale_client.ScanSorted().value(), MakePairs(190, 200));
+  RestoreDisks(images);
+  ASSERT_THAT(client().AlterTable({.add_ranges = {MakeRange(200, 300)}}), IsOk());
+  ASSERT_THAT(client().Write(Operation::kInsert, MakePairs(200, 210)), IsOk());
+  EXPECT_EQ(stale_client.ScanSorted().value(), MakePairs(190, 210));
 }
 
 INSTANTIATE_TEST_SUITE_P(ScanWindows, UndoneSplitTest, testing::Values(1, 1000));

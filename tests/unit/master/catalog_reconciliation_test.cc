@@ -106,6 +106,13 @@ TEST_F(CatalogReconciliationTest, UncommittedPlacementsClaimNoTabletOfAnotherTab
   EXPECT_EQ(result_.tablets().Find(TabletId(4))->table_id, TableId(2));
 }
 
+// Below feature level 5, the next leader assigns the same table ID.
+TEST_F(CatalogReconciliationTest, UncommittedCreationNamesNoOtherTable) {
+  ASSERT_TRUE(copy_.BeginOperation(MakeCreateRequest("abandoned", 2)).ok());
+  Reconcile({{.id = 4, .table_id = 2}, {.id = 5, .bucket = 1, .table_id = 2}});
+  EXPECT_EQ(result_.GetTable(TableId(2)).info.name(), "recovered_2");
+}
+
 TEST_F(CatalogReconciliationTest, UncommittedReplacementOfATabletDeletesNothing) {
   BeginRangeAddition();
   copy_.PlaceBatch(TableId(1));
@@ -191,6 +198,22 @@ TEST_F(CatalogReconciliationTest, RangeThatAnEarlierReleaseOmittedIsNeitherAdopt
   Reconcile({{.id = 4, .has_rows = true}, {.id = 5, .bucket = 1, .has_rows = true}});
   EXPECT_THAT(ListAddedTablets(), IsEmpty());
   for (const uint64_t id : {4, 5, 6}) EXPECT_FALSE(result_.IsTabletDropped(TabletId(id))) << id;
+}
+
+TEST_F(CatalogReconciliationTest, TabletsWithSkippedIdsAreAdoptedOrKept) {
+  for (const uint64_t first_id : {100, 500}) {
+    proto::CatalogCommand command;
+    command.mutable_skip_ids()->set_first_id(first_id);
+    copy_.ApplyCommand(command);
+  }
+  EXPECT_THAT(copy_.catalog.skipped_tablet_id_bounds(), ElementsAre(4, 500));
+  EXPECT_FALSE(copy_.catalog.IsTabletDropped(TabletId(4)));
+  Reconcile({{.id = 4, .has_rows = true},
+             {.id = 5, .bucket = 1, .has_rows = true},
+             {.id = 6, .lower_bound = 20}});
+  EXPECT_THAT(ListAddedTablets(), ElementsAre(4, 5));
+  EXPECT_THAT(result_.unknown_tablet_id_bounds(), ElementsAre(6, 1000));
+  EXPECT_THAT(result_.skipped_tablet_id_bounds(), IsEmpty());
 }
 
 TEST(NameHistoryTest, ExpiredColumnNameDoesNotLowerTheMinimumScanTimestamp) {

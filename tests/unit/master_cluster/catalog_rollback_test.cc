@@ -9,10 +9,8 @@ namespace nyala::master {
 namespace {
 
 // The test creates the replica itself, so no witness can have seen the lost catalog commands.
-TEST(CatalogRollbackTest, LeaderThatLacksAReportedTabletQuarantinesItsCatalog) {
-  TestCluster cluster(1);
-  cluster.InitializeCluster();
-  const proto::TableInfo table = cluster.CreateTable(MakeCreateRequest("a", 1, 1, 1)).value();
+void ExpectForgottenTabletQuarantinesTheCatalog(TestCluster& cluster,
+                                                const proto::TableInfo& table) {
   TestServer& server = cluster.tservers[0];
   proto::CreateReplicasRequest request;
   request.set_boot_id(server.GetHost().GetBootId().value());
@@ -36,6 +34,25 @@ TEST(CatalogRollbackTest, LeaderThatLacksAReportedTabletQuarantinesItsCatalog) {
                 [](const TestServer& master) { return master.GetHost().HasQuarantinedData(); }),
             2);
   EXPECT_NE(server.GetHost().FindReplica(TabletId(3)), nullptr);
+}
+
+TEST(CatalogRollbackTest, LeaderThatLacksAReportedTabletQuarantinesItsCatalog) {
+  TestCluster cluster(1);
+  cluster.InitializeCluster();
+  const proto::TableInfo table = cluster.CreateTable(MakeCreateRequest("a", 1, 1, 1)).value();
+  ExpectForgottenTabletQuarantinesTheCatalog(cluster, table);
+}
+
+TEST(CatalogRollbackTest, TabletThatIsReportedAfterLaterDdlHasKeptItsId) {
+  TestCluster cluster(1);
+  cluster.InitializeCluster();
+  const proto::TableInfo table = cluster.CreateTable(MakeCreateRequest("a", 1, 1, 1)).value();
+  for (TestServer& master : cluster.masters) master.node.Crash(simulation::CrashKind::kKill);
+  for (TestServer& master : cluster.masters) master.node.Start();
+  const proto::TableInfo later = cluster.CreateTable(MakeCreateRequest("later", 1, 1, 1)).value();
+  EXPECT_NE(later.table_id(), 2);
+  EXPECT_NE(cluster.ListLocations(later).at(0).tablet_id(), 3);
+  ExpectForgottenTabletQuarantinesTheCatalog(cluster, table);
 }
 
 }  // namespace

@@ -565,11 +565,11 @@ TEST_F(MasterRecoveryTest, CreationThatADeposedLeaderNeverCommittedNamesNoTable)
   leader.Crash(CrashKind::kKill);
   const DiskImage deposed_disk = leader.disk().SaveImage();
   world().network().Heal();
-  CreateNamedTable("rows", MakePairs(0, 10, 1));
+  const TableId table_id = CreateNamedTable("rows", MakePairs(0, 10, 1)).first->table().id();
 
   EXPECT_THAT(RecoverFromBackup(deposed_disk), Contains(HasSubstr("'events' was being created")));
   EXPECT_THAT(ScanByName("events"), HasError(absl::StatusCode::kNotFound, "events"));
-  EXPECT_EQ(ScanByName("recovered_1").value(), MakePairs(0, 10, 1));
+  EXPECT_EQ(ScanByName(absl::StrCat("recovered_", table_id.value())).value(), MakePairs(0, 10, 1));
 }
 
 TEST_F(MasterRecoveryTest, ServersThatJoinedAfterTheCopyCanBeDeclaredLost) {
