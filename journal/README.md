@@ -57,6 +57,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [How the load generator checks its answers](decisions/load-generator.md)
 - [Load and bytes take precedence over counts, through one ledger](decisions/load-placement.md)
 - [Scanning 1,900,000 nearly empty tablets](decisions/location-cache.md)
+- [The log goes first on a saturated disk](decisions/log-priority.md)
 - [Repairing a damaged log](decisions/log-repair.md)
 - [The event loop's CPU time per row](decisions/loop-cpu-per-row.md)
 - [A master's cost follows changes](decisions/master-change-cost.md)
@@ -154,6 +155,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A restored table revived a deleted key](bugs/backup-revives-deleted-key.md)
 - [Backups failed again and again in plain use](bugs/backups-that-keep-failing.md)
 - [The benchmark failed a correct run](bugs/benchmark-fails-a-correct-run.md)
+- [A stalled log collector turned the loss of one server into an outage](bugs/blocked-stderr-stops-failover.md)
 - [Brief read errors marked every replica as corrupt for good](bugs/brief-read-errors-stop-repair.md)
 - [A read with a short timeout reported `DataLoss` although two replicas were intact](bugs/brief-read-reports-data-loss.md)
 - [The values of the lowest bucket were not grouped](bugs/bucket-near-minimum.md)
@@ -217,6 +219,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Finalization relied on old heartbeats, and returned before the servers stored the level](bugs/finalization-is-not-a-barrier.md)
 - [One foreign master decided the cluster of a client or an empty server](bugs/first-answer-chooses-the-cluster.md)
 - [The first hash bucket never freed deleted rows](bugs/first-hash-bucket-keeps-garbage.md)
+- [The first lookup after bulk upserts blocked the event loop](bugs/first-lookup-blocks-loop.md)
 - [The first table was refused just after `cluster init`](bugs/first-table-refused-after-init.md)
 - [Read errors at a start dropped intact log records for good](bugs/flaky-reads-at-boot-lose-rows.md)
 - [Parameters of `nyala serve` got wrong types and values](bugs/flight-parameters-changed-values.md)
@@ -262,6 +265,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Without a leader master, an idle client could not use an altered table](bugs/idle-client-fails-in-master-outage.md)
 - [Without masters, an idle client lost the keys of a tablet that had split](bugs/idle-client-missed-splits.md)
 - [Invalid UTF-8 in an ignored Parquet column gave a traceback](bugs/ignored-parquet-column-not-utf8.md)
+- [An import guessed where a file was ambiguous, and exited with 0](bugs/import-guesses-in-ambiguous-files.md)
 - [An import hung instead of reporting a read error](bugs/import-hangs-before-read-error.md)
 - [A kill during an import from quarantine made the next start rebuild an intact log](bugs/import-logs-before-its-checkpoint.md)
 - [A repeated header became a row, and data rows became totals](bugs/import-misreads-headers-and-totals.md)
@@ -483,6 +487,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Text was rounded to the nearest float](bugs/text-rounded-to-float.md)
 - [The third audit](bugs/third-audit.md)
 - [`1.000` was read as 1 beside a column with decimal commas](bugs/thousands-beside-decimal-commas.md)
+- [A server aborted when a worker thread could not start](bugs/thread-limit-aborts-server.md)
 - [ThreadSanitizer reported a race on a shared `absl::Status`](bugs/thread-sanitizer-status-reference-count.md)
 - [A creation that timed out created no table, but disabled another table's handles](bugs/timed-out-create-disables-handles.md)
 - [A rename that timed out took a name from another table's handles, and gave it to no table](bugs/timed-out-rename-of-rolling-table.md)

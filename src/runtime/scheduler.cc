@@ -9,6 +9,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "runtime/adaptive_rate_limiter.h"
+#include "runtime/queueing_delay_limiter.h"
 #include "runtime/worker_limit.h"
 
 namespace nyala {
@@ -133,8 +134,13 @@ class GroupScheduler final : public Scheduler {
     metrics_.GetMetric(kRateMetricNames.at(GetRateIndex(resource)))
         .Set(static_cast<int64_t>(limiter.bytes_per_second()));
     const MonotonicTime now = clock_.GetMonotonicTime();
-    return resource == PacedResource::kFlushWrites ? limiter.ReserveWithPriority(byte_count, now)
-                                                   : limiter.Reserve(byte_count, now);
+    if (resource == PacedResource::kFlushWrites)
+      return limiter.ReserveWithPriority(byte_count, now);
+    const MonotonicTime start_time = limiter.Reserve(byte_count, now);
+    if (resource == PacedResource::kPeerLinks) return start_time;
+    metrics_.GetMetric("scheduler_disk_spare_bytes_per_second")
+        .Set(static_cast<int64_t>(queueing_delay_limiter_.GetBytesPerSecond(now)));
+    return std::max(start_time, queueing_delay_limiter_.Reserve(byte_count, now));
   }
 
   uint64_t GetBytesPerSecond(PacedResource resource) override {
@@ -148,18 +154,34 @@ class GroupScheduler final : public Scheduler {
     if (start_time > now) executor_.SleepOnWorker(start_time - now);
   }
 
-  void RecordLogSync(Duration latency, uint64_t byte_count) override {
+  void RecordLogSync(Duration latency, Duration disk_latency, uint64_t byte_count) override {
     for (Group& group : state_.groups) group.worker_limit.RecordForegroundLatency(latency);
     UpdateWorkerLimits();
     const std::lock_guard lock(rate_mutex_);
     const MonotonicTime now = clock_.GetMonotonicTime();
     state_.sync_time = now;
-    if (latency >= kMinSlowSyncDuration) state_.slow_sync_time = now;
+    if (disk_latency >= kMinSlowSyncDuration) state_.slow_sync_time = now;
     for (AdaptiveRateLimiter& limiter : rate_limiters_) {
       limiter.RecordForegroundBytes(byte_count, now);
     }
-    GetRateLimiter(PacedResource::kDiskReads).RecordForegroundLatency(latency, now);
-    GetRateLimiter(PacedResource::kDiskWrites).RecordForegroundLatency(latency, now);
+    GetRateLimiter(PacedResource::kDiskReads).RecordForegroundLatency(disk_latency, now);
+    GetRateLimiter(PacedResource::kDiskWrites).RecordForegroundLatency(disk_latency, now);
+    queueing_delay_limiter_.RecordLogSync(disk_latency, byte_count, now);
+  }
+
+  void RecordLogSyncStart() override {
+    const std::lock_guard lock(rate_mutex_);
+    queueing_delay_limiter_.RecordLogSyncStart(clock_.GetMonotonicTime());
+  }
+
+  Duration GetLogQueueingDelay() override {
+    const std::lock_guard lock(rate_mutex_);
+    return queueing_delay_limiter_.GetQueueingDelay(clock_.GetMonotonicTime());
+  }
+
+  void SetDiskUrgencyFactor(double factor) override {
+    const std::lock_guard lock(rate_mutex_);
+    queueing_delay_limiter_.SetUrgencyFactor(factor);
   }
 
   DiskContention GetDiskContention() const override {
@@ -189,6 +211,7 @@ class GroupScheduler final : public Scheduler {
     }
     pause_timer_.Cancel();
     rate_limiters_ = {};
+    queueing_delay_limiter_ = {};
   }
 
  private:
@@ -313,6 +336,7 @@ class GroupScheduler final : public Scheduler {
   State state_;
   std::mutex rate_mutex_;
   std::array<AdaptiveRateLimiter, kRateMetricNames.size()> rate_limiters_;
+  QueueingDelayLimiter queueing_delay_limiter_;
 };
 
 }  // namespace

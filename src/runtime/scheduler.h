@@ -75,9 +75,18 @@ class Scheduler {
   // Blocks the calling worker until the time of ReserveBytes().
   virtual void WaitForBytes(PacedResource resource, uint64_t byte_count) = 0;
 
-  // The worker limits and the disk's rates follow this latency. Measured on the loop, it includes
-  // the queues of the disk, of the CPUs and of the loop itself.
-  virtual void RecordLogSync(Duration latency, uint64_t byte_count) = 0;
+  // The worker limits follow `latency`, which is measured on the loop, and so includes the queues
+  // of the CPUs and of the loop itself. The disk's rates follow the part in the file system.
+  virtual void RecordLogSync(Duration latency, Duration disk_latency, uint64_t byte_count) = 0;
+
+  virtual void RecordLogSyncStart() = 0;
+
+  // The time for which recent log syncs have waited behind other requests to the disk.
+  virtual Duration GetLogQueueingDelay() = 0;
+
+  // Disk transfers other than flushes yield to a log whose syncs queue. This multiplies the rate
+  // that they keep, for a backlog that will slow the foreground. Each call replaces the last.
+  virtual void SetDiskUrgencyFactor(double factor) = 0;
 
   virtual DiskContention GetDiskContention() const = 0;
 

@@ -136,7 +136,7 @@ class SegmentedStore final : public TabletStore {
   Timestamp min_next_timestamp_;  // Above every timestamp in a view or a snapshot.
   Timestamp snapshot_timestamp_;  // last_timestamp_ at the latest CreateSnapshot().
   HistoryRetention retention_;
-  CompactionState compaction_;
+  CompactionState compaction_{id_};
   std::unique_ptr<PurgeProgress> purge_;
   WritePacer write_pacer_;
   uint32_t idle_scan_count_ = 0;  // Since the last write.

@@ -202,6 +202,7 @@ void FileLog::RequestSync() {
 void FileLog::StartSync() {
   is_sync_requested_ = false;
   sync_start_time_ = runtime_.clock.GetMonotonicTime();
+  runtime_.scheduler.RecordLogSyncStart();
   appended_offset_ += writer_.PadBatch(unsynced_batches_.back());
   if (encode_annotation_) {
     unsynced_batches_.back().annotation = encode_annotation_(writer_.GetMaxAnnotationBytes());
@@ -244,7 +245,7 @@ absl::Status FileLog::WriteBatchesToFiles() {
 void FileLog::FinishSync(Batch last_batch) {
   const LogOffset end_offset = last_batch.offset + last_batch.bytes.size();
   sync_count_.Add();
-  runtime_.scheduler.RecordLogSync(GetSyncDuration(), end_offset - synced_offset_);
+  runtime_.scheduler.RecordLogSync(GetSyncDuration(), write_duration_, end_offset - synced_offset_);
   synced_byte_count_.Add(static_cast<int64_t>(end_offset - synced_offset_));
   sync_microseconds_.Add(GetSyncDuration() / 1us);
   sync_durations_.RecordDuration(GetSyncDuration());

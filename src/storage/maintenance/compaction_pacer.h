@@ -1,5 +1,4 @@
-// Spreads compactions evenly over time while the disk is contended. See
-// journal/decisions/write-stalls.md.
+// Leaves a contended disk to copies. See journal/decisions/log-priority.md.
 #pragma once
 
 #include <cstdint>
@@ -9,9 +8,14 @@
 
 namespace nyala::storage {
 
-// Tablets that are written evenly all need their merges at the same time. At full speed those would
-// saturate the disk, and then leave it idle. So compactions write about as fast as flushes do, and
-// faster as their backlog grows.
+// From this backlog on, a store is compacted before the others, and compactions accelerate.
+inline constexpr double kToleratedBacklog = 0.5;
+
+// Returns the multiple of their usual rate that compactions get at `backlog`. See ChargeBytes().
+double ComputeUrgencyFactor(double backlog);
+
+// Compactions and copies share what the log leaves of the disk. Beside copies, compactions write a
+// fraction of what flushes do, and more as their backlog grows.
 class CompactionPacer {
  public:
   void RecordFlush(uint64_t byte_count, MonotonicTime now);

@@ -17,6 +17,9 @@ constexpr uint64_t kMinFreedBytesPerFlushedByte = 4;
 
 }  // namespace
 
+CompactionState::CompactionState(uint64_t store_id)
+    : pass_count_(static_cast<uint8_t>(store_id % kPeriodicPassCount)) {}
+
 void CompactionState::RecordMaintenancePass() {
   if (idle_pass_count_ < kIdlePassCount) ++idle_pass_count_;
   if (pass_count_ == kPeriodicPassCount) pass_count_ = 0;

@@ -13,6 +13,9 @@ namespace nyala::storage {
 // Time is counted in maintenance passes.
 class CompactionState {
  public:
+  // `store_id` offsets the periodic flush, or all stores of a server would have it at once.
+  explicit CompactionState(uint64_t store_id);
+
   void RecordWrite() { idle_pass_count_ = 0; }
   void RecordScan(size_t live_segment_count) { extra_visit_count_ += live_segment_count - 1; }
   void RecordMaintenancePass();

@@ -16,8 +16,8 @@ namespace {
 constexpr Duration kMemoryCheckInterval = 10ms;
 // Lets the tablets of one scan share a job and a file.
 constexpr Duration kCompactionBatchingDelay = 100ms;
-// From this backlog on, a store is compacted before the others.
-constexpr double kUrgentBacklog = 0.75;
+// No store gets its result before the end of the job, which takes longer on a contended disk.
+constexpr uint64_t kContendedJobSizeDivisor = 8;
 // See IsOverSegmentLimit(). A leader's pacing stays far below it.
 constexpr double kMaxBacklog = 3;
 constexpr int kSpaceChecksPerMaintenance = 10;
@@ -248,9 +248,12 @@ void StoreScheduler::StartCompactions() {
     if (!budget.is_low) {
       std::stable_partition(
           compaction_queue_.begin(), compaction_queue_.end(),
-          [this](uint64_t store_id) { return GetBacklog(store_id) >= kUrgentBacklog; });
+          [this](uint64_t store_id) { return GetBacklog(store_id) >= kToleratedBacklog; });
     }
-    const uint64_t max_bytes = std::min(options().packed_file_bytes, budget.writable_bytes / 8);
+    const bool is_contended = runtime_.scheduler.GetDiskContention() != DiskContention::kNone;
+    const uint64_t max_bytes =
+        std::min(options().packed_file_bytes / (is_contended ? kContendedJobSizeDivisor : 1),
+                 budget.writable_bytes / 8);
     uint64_t reserved_bytes = 0;
     uint64_t bytes = 0;
     do {
@@ -339,6 +342,9 @@ void StoreScheduler::UpdateCompactionShare() {
     backlog = std::max(backlog, GetBacklog(store_id));
   }
   backlog_ = backlog;
+  runtime_.metrics.GetMetric("storage_compaction_backlog_percent")
+      .Set(static_cast<int64_t>(100 * backlog));
+  runtime_.scheduler.SetDiskUrgencyFactor(ComputeUrgencyFactor(backlog));
   runtime_.scheduler.SetMinWorkerLimit(SchedulingGroup::kCompaction,
                                        backlog * backlog * options().max_concurrent_compactions);
 }

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "runtime/scheduler.h"
 #include "tserver/memory_budget.h"
 #include "tserver/tablet.h"
 #include "tserver/tablet_errors.h"
@@ -22,6 +23,9 @@ constexpr Duration kSmallRequestAdvance = 10s;
 constexpr uint64_t kQueueBudgetCount = 3;
 // Of the memtables' size. Under even load, the tablets that a server leads hold a third.
 constexpr uint64_t kLeaderReserveDivisor = 6;
+// Large requests may have this many bytes in flight at a queueing delay of 1 s, and at any longer
+// one.
+constexpr double kMinBytesInFlight = 1 * kMiB;
 constexpr Duration kMeasurementInterval = 50ms;
 constexpr Duration kLeaderFlushInterval = 500ms;
 constexpr Seconds kRateWindow = 1s;
@@ -102,6 +106,14 @@ void WriteAdmission::FlushLeaderMemtables() {
   }
 }
 
+// Each write waits for the log syncs of all bytes in flight. On a saturated disk, more of those add
+// no throughput, so large requests wait here, where small ones overtake them.
+uint64_t WriteAdmission::ComputeLargeRequestLimit() const {
+  const Seconds delay = context_.runtime.scheduler.GetLogQueueingDelay();
+  const double limit = kMinBytesInFlight / std::clamp(delay.count(), 1e-6, 1.0);
+  return std::min(budget_bytes_, static_cast<uint64_t>(limit));
+}
+
 // A request of any size is admitted below the budget, so that large ones do not starve. Small ones
 // have a reserve, so that they do not wait behind bulk writes.
 const char* WriteAdmission::FindExhaustedResource(uint64_t byte_count) {
@@ -112,7 +124,8 @@ const char* WriteAdmission::FindExhaustedResource(uint64_t byte_count) {
     return "the memtables are full";
   }
   // A large request may overshoot the budget by its whole size.
-  const uint64_t max_bytes = is_small ? 2 * budget_bytes_ + large_request_bytes_ : budget_bytes_;
+  const uint64_t max_bytes =
+      is_small ? 2 * budget_bytes_ + large_request_bytes_ : ComputeLargeRequestLimit();
   return bytes_in_flight_->byte_count >= max_bytes ? "too many bytes of writes are in flight"
                                                    : nullptr;
 }

@@ -47,6 +47,7 @@ class WriteAdmission {
 
   bool IsSmall(uint64_t byte_count) const;
   Timestamp ComputeQueueKey(uint64_t byte_count, Timestamp issue_timestamp) const;
+  uint64_t ComputeLargeRequestLimit() const;
   // Null if there is room.
   const char* FindExhaustedResource(uint64_t byte_count);
   bool HasLeaderReserve();

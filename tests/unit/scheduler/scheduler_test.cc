@@ -50,7 +50,8 @@ class SchedulerTest : public testing::Test {
     const auto run_syncs = [&](Duration duration) {
       for (const Duration end_time = world_.now() + duration; world_.now() < end_time;) {
         world_.RunFor(2ms);
-        scheduler_.RecordLogSync(running_count_ > 0 ? busy_sync_latency : idle_sync_latency, kKiB);
+        const Duration latency = running_count_ > 0 ? busy_sync_latency : idle_sync_latency;
+        scheduler_.RecordLogSync(latency, latency, kKiB);
       }
     };
     run_syncs(5s);
@@ -72,7 +73,7 @@ class SchedulerTest : public testing::Test {
 };
 
 TEST_F(SchedulerTest, FlushWritesDelayOtherWritesButDoNotWaitForThem) {
-  scheduler_.RecordLogSync(1ms, 4 * kKiB);
+  scheduler_.RecordLogSync(1ms, 1ms, 4 * kKiB);
   const MonotonicTime now = GetTime();
   const uint64_t rate = scheduler_.GetBytesPerSecond(PacedResource::kDiskWrites);
   scheduler_.ReserveBytes(PacedResource::kDiskWrites, rate);
@@ -81,20 +82,44 @@ TEST_F(SchedulerTest, FlushWritesDelayOtherWritesButDoNotWaitForThem) {
   EXPECT_GT(scheduler_.ReserveBytes(PacedResource::kDiskWrites, 0), now + 1900ms);
 }
 
-TEST_F(SchedulerTest, DiskIsContendedForAWhileAfterASlowSyncIfTheLogIsWritten) {
-  scheduler_.RecordLogSync(1ms, 4 * kKiB);
+TEST_F(SchedulerTest, OnlyFlushesAndLinksKeepTheirRateWhileASyncQueues) {
+  scheduler_.RecordLogSync(1ms, 1ms, 4 * kKiB);
+  scheduler_.RecordLogSyncStart();
+  world_.RunFor(500ms);
+  const MonotonicTime now = GetTime();
+  const auto reserve_twice = [&](PacedResource resource) {
+    scheduler_.ReserveBytes(resource, 2 * kMiB);
+    return scheduler_.ReserveBytes(resource, 0) - now;
+  };
+  EXPECT_LT(reserve_twice(PacedResource::kFlushWrites), 50ms);
+  EXPECT_LT(reserve_twice(PacedResource::kPeerLinks), 50ms);
+  EXPECT_GT(reserve_twice(PacedResource::kDiskWrites), 400ms);
+  EXPECT_GT(reserve_twice(PacedResource::kDiskReads), 800ms);
+}
+
+TEST_F(SchedulerTest, BusyLoopIsNoSlowDisk) {
+  for (int index = 0; index < 20; ++index) {
+    scheduler_.RecordLogSync(index == 0 ? 1ms : 50ms, 1ms, 4 * kKiB);
+    world_.RunFor(50ms);
+  }
   EXPECT_EQ(scheduler_.GetDiskContention(), DiskContention::kNone);
-  scheduler_.RecordLogSync(50ms, 4 * kKiB);
+  EXPECT_EQ(scheduler_.GetLogQueueingDelay(), 0ms);
+}
+
+TEST_F(SchedulerTest, DiskIsContendedForAWhileAfterASlowSyncIfTheLogIsWritten) {
+  scheduler_.RecordLogSync(1ms, 1ms, 4 * kKiB);
+  EXPECT_EQ(scheduler_.GetDiskContention(), DiskContention::kNone);
+  scheduler_.RecordLogSync(50ms, 50ms, 4 * kKiB);
   EXPECT_EQ(scheduler_.GetDiskContention(), DiskContention::kSlowSyncs);
   scheduler_.RunOnWorker(
       SchedulingGroup::kRepair, [] {}, nullptr);
   EXPECT_EQ(scheduler_.GetDiskContention(), DiskContention::kSlowSyncsAndCopies);
   world_.RunFor(10s);
   EXPECT_EQ(scheduler_.GetDiskContention(), DiskContention::kNone);
-  scheduler_.RecordLogSync(1ms, 4 * kKiB);
+  scheduler_.RecordLogSync(1ms, 1ms, 4 * kKiB);
   EXPECT_EQ(scheduler_.GetDiskContention(), DiskContention::kSlowSyncs);
   world_.RunFor(30s);
-  scheduler_.RecordLogSync(1ms, 4 * kKiB);
+  scheduler_.RecordLogSync(1ms, 1ms, 4 * kKiB);
   EXPECT_EQ(scheduler_.GetDiskContention(), DiskContention::kNone);
 }
 

@@ -20,15 +20,15 @@ double MeasureCompactionRate(uint64_t flush_mib, double backlog, DiskContention 
   return measured_mib / 20.0;
 }
 
-TEST(CompactionPacerTest, RateFollowsFlushesAndRisesWithTheBacklog) {
-  EXPECT_NEAR(MeasureCompactionRate(0, 0.2, DiskContention::kSlowSyncs), 8, 1);
-  EXPECT_NEAR(MeasureCompactionRate(40, 0.2, DiskContention::kSlowSyncs), 45, 1);
-  EXPECT_NEAR(MeasureCompactionRate(40, 0.75, DiskContention::kSlowSyncs), 180, 4);
-  EXPECT_NEAR(MeasureCompactionRate(40, 0.75, DiskContention::kSlowSyncsAndCopies), 45, 1);
+TEST(CompactionPacerTest, RateBesideCopiesFollowsFlushesAndRisesWithTheBacklog) {
+  EXPECT_NEAR(MeasureCompactionRate(0, 0.2, DiskContention::kSlowSyncsAndCopies), 2, 0.5);
+  EXPECT_NEAR(MeasureCompactionRate(40, 0.2, DiskContention::kSlowSyncsAndCopies), 10, 1);
+  EXPECT_NEAR(MeasureCompactionRate(40, 0.75, DiskContention::kSlowSyncsAndCopies), 40, 1);
 }
 
-TEST(CompactionPacerTest, NoLimitWithoutContentionOrOnceWritesArePaced) {
+TEST(CompactionPacerTest, NoLimitWithoutCopiesOrOnceWritesArePaced) {
   EXPECT_EQ(MeasureCompactionRate(40, 0.2, DiskContention::kNone), 1000);
+  EXPECT_EQ(MeasureCompactionRate(40, 0.2, DiskContention::kSlowSyncs), 1000);
   EXPECT_EQ(MeasureCompactionRate(40, 1, DiskContention::kSlowSyncsAndCopies), 1000);
 }
 

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "proto/tserver_write.pb.h"
+#include "runtime/scheduler.h"
 #include "simulation/runtime/seeded_random.h"
 #include "tserver/memory_budget.h"
 #include "unit/tserver/tserver_fixture.h"
@@ -53,6 +54,35 @@ TEST_F(WriteTest, BadValuesAreRowErrorsAndOtherRowsAreApplied) {
   EXPECT_THAT(result.row_errors(2).message(), HasSubstr("'note': the value is not valid UTF-8"));
   EXPECT_EQ(GetRow(1), "2147483647,none");
   ExpectEqualChecksums(2);
+}
+
+TEST_F(WriteTest, LargeRequestsWaitForAdmissionWhileLogSyncsQueue) {
+  options_.memory_limit_bytes = 1 * kGiB;
+  StartCluster();
+  const int leader = WaitForLeader();
+  const std::string note(600 * kKiB, 'x');
+  std::vector<CallRef<proto::WriteResponse>> calls;
+  const auto start_write = [&](int64_t id, const std::string& value) {
+    calls.push_back(StartWrite(leader, MakeWrite(EncodeRow(Operation::kUpsert, id, 1, value), id)));
+  };
+  const auto wait_for_writes = [&] {
+    for (const auto& call : std::exchange(calls, {})) EXPECT_FALSE(WaitForResult(call).has_error());
+  };
+  // Returns how many of six large requests and a small one have waited.
+  const auto count_delayed_requests = [&](int64_t first_id) {
+    for (const auto& node : nodes_) node->SetDiskHanging(true);
+    for (int64_t index = 0; index <= 6; ++index) {
+      start_write(first_id + index, index < 6 ? note : "small");
+    }
+    world_.RunFor(50ms);
+    const int64_t request_count = GetMetric(leader, "write_requests_delayed_total");
+    for (const auto& node : nodes_) node->SetDiskHanging(false);
+    wait_for_writes();
+    return request_count;
+  };
+  EXPECT_EQ(count_delayed_requests(1), 0);
+  nodes_[leader]->runtime().scheduler.RecordLogSync(2s, 2s, 4 * kKiB);
+  EXPECT_EQ(count_delayed_requests(11), 4);
 }
 
 class MergeLimitTest : public TserverFixture {
