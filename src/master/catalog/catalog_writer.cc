@@ -47,16 +47,21 @@ void CatalogWriter::WriteServers() {
   }
 }
 
+// A repair changes three configurations for each replica, and waits for two of them. With a
+// backlog, the tablets take turns.
 void CatalogWriter::WriteConfigurations() {
+  const absl::btree_set<TabletId>& tablet_ids = context_.view.newer_configuration_ids();
+  const size_t max_count = context_.options.batch_tablet_count;
+  auto next = tablet_ids.lower_bound(configuration_cursor_);
+  if (next == tablet_ids.end() || tablet_ids.size() <= max_count) next = tablet_ids.begin();
   std::string bytes;
   ConfigurationEncoder encoder;
-  size_t count = 0;
-  for (const auto& [tablet_id, configuration] : context_.view.newer_configurations()) {
-    if (count++ == context_.options.GetTabletsPerCatalogCommand()) break;
-    if (context_.catalog.tablets().Find(tablet_id) == nullptr) continue;
-    AppendVarint(bytes, tablet_id.value());
-    encoder.AppendConfiguration(bytes, configuration);
+  for (size_t count = 0; count < max_count && next != tablet_ids.end(); ++count, ++next) {
+    if (context_.catalog.tablets().Find(*next) == nullptr) continue;
+    AppendVarint(bytes, next->value());
+    encoder.AppendConfiguration(bytes, context_.view.newer_configurations().at(*next));
   }
+  configuration_cursor_ = next == tablet_ids.end() ? TabletId() : *next;
   if (bytes.empty()) return;
   proto::CatalogCommand command;
   command.set_update_configurations(std::move(bytes));

@@ -24,6 +24,7 @@ class CatalogWriter {
   bool may_servers_differ_ = true;
   LogIndex server_write_index_ = 0;
   LogIndex configuration_write_index_ = 0;
+  TabletId configuration_cursor_;  // The first tablet that the last write had no room for.
 };
 
 }  // namespace nyala::master

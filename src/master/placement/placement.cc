@@ -15,6 +15,8 @@ constexpr int32_t kMinTableSlack = 2;
 
 // A repair accepts a target with this many more queued copies in order to avoid one excess peer.
 constexpr uint64_t kCopiesPerExcessPeer = 32;
+// Likewise, in order to avoid a degraded target.
+constexpr uint64_t kCopiesPerDegradedTarget = 32;
 
 // A shared host outweighs any number of shared locations, which score 1 each.
 constexpr uint64_t kHostConflictScore = kMaxReplicationFactor + 1;
@@ -71,6 +73,7 @@ Placer::Placer(const Catalog& catalog, const ClusterView& view, const PendingRep
                       load.incoming_count, load.outgoing_count});
     nodes_.back().live_peer_count = static_cast<uint32_t>(load.shared_tablet_counts.size());
     if (server.AcceptsReplicas()) ++accepting_node_count_;
+    if (load.incoming_count > 0) ++receiver_count_;
   }
   kept_counts_by_location_.resize(nodes_.size());
   kept_counts_by_host_.resize(nodes_.size());
@@ -184,10 +187,8 @@ ReplacementTarget Placer::ChooseReplacementTarget(TabletId tablet_id, ServerId o
       return std::nullopt;
     }
     const bool is_above_ceiling = !space_.StaysBelowCeiling(candidate.node_index, data_bytes);
-    // The target with the most bytes ends the repair, so smaller copies count as fractions of this.
-    const uint64_t queued_copy_count = std::min<uint64_t>(
-        node.incoming_count,
-        data_bytes == 0 ? UINT64_MAX : space_.GetIncomingBytes(candidate.node_index) / data_bytes);
+    const uint64_t queued_copy_count = CountQueuedCopies(candidate.node_index, data_bytes) +
+                                       (node.server->IsDegraded() ? kCopiesPerDegradedTarget : 0);
     return Cost(
         PackCounts(node.server->id == avoided_id ? 1 : 0,
                    2 * candidate.conflict_score + (is_above_ceiling ? 1 : 0),
@@ -198,7 +199,15 @@ ReplacementTarget Placer::ChooseReplacementTarget(TabletId tablet_id, ServerId o
       tablet_id, kept, get_cost,
       [](uint64_t excess_peer_count) { return excess_peer_count * kCopiesPerExcessPeer; });
   if (!target) return no_target;
-  return {.server_id = nodes_[target->node_index].server->id};
+  return {.server_id = nodes_[target->node_index].server->id,
+          .queued_copy_count = CountQueuedCopies(target->node_index, data_bytes)};
+}
+
+// The target with the most bytes ends the repair, so copies below `data_bytes` count as fractions.
+uint64_t Placer::CountQueuedCopies(uint32_t node_index, uint64_t data_bytes) const {
+  return std::min<uint64_t>(
+      nodes_[node_index].incoming_count,
+      data_bytes == 0 ? UINT64_MAX : space_.GetIncomingBytes(node_index) / data_bytes);
 }
 
 std::optional<BalancingMove> Placer::FindBalancingMove(TabletId tablet_id, LoadLedger& ledger) {
@@ -313,6 +322,7 @@ void Placer::CountReplacement(const Replacement& replacement) {
   }
   TableCounts& table = GetTableCounts(tablet->table_id);
   AddReplica(table, ListNodes(tablet->configuration, replacement.old_server_id), target->second);
+  if (nodes_[target->second].incoming_count == 0) ++receiver_count_;
   if (std::cmp_greater_equal(++nodes_[target->second].incoming_count,
                              options_.max_moves_per_server) &&
       table.underloaded_nodes) {

@@ -34,6 +34,8 @@ struct ReplacementTarget {
   ServerId server_id;         // Zero if there is none.
   bool lacks_space = false;   // A server would qualify if it had more disk space.
   ServerIds unreachable_ids;  // Would qualify if the tablet's leader could reach them.
+  // The copies that `server_id` has yet to receive. Smaller ones count as fractions of this one.
+  uint64_t queued_copy_count = 0;
 };
 
 // A working copy of the servers' load, for one batch of decisions. A choice needs disk space, and
@@ -93,6 +95,9 @@ class Placer {
     return nodes_[node_indexes_.at(server_id)].incoming_count;
   }
 
+  // The number of servers that have a copy to receive.
+  size_t receiver_count() const { return receiver_count_; }
+
  private:
   using NodeIndexes = absl::InlinedVector<uint32_t, kMaxReplicationFactor + 1>;
   using Cost = std::pair<uint64_t, uint64_t>;
@@ -145,6 +150,7 @@ class Placer {
   std::optional<Candidate> FindCheapestNode(TabletId tablet_id, const NodeIndexes& kept,
                                             GetCost get_cost, GetMinCost get_min_cost,
                                             const std::vector<uint32_t>* node_indexes = nullptr);
+  uint64_t CountQueuedCopies(uint32_t node_index, uint64_t data_bytes) const;
   bool CanTakeMove(const Candidate& candidate, TabletId tablet_id, uint64_t data_bytes) const;
   uint32_t FindCheapestLeader(TableCounts& table);
   Cost GetLeaderCost(const TableCounts& table, uint32_t node_index) const;
@@ -173,6 +179,7 @@ class Placer {
   std::vector<uint8_t> kept_counts_by_host_;
   SpaceLedger space_;
   size_t accepting_node_count_ = 0;
+  size_t receiver_count_ = 0;
   size_t visit_count_ = 0;
   // Of the added range, by node index. Its leaders leave the queue until every node has had one.
   std::optional<absl::flat_hash_map<uint32_t, uint64_t>> range_replica_counts_;

@@ -7,14 +7,28 @@
 namespace nyala::master {
 namespace {
 
-// Commands whose effect the catalog does not show yet. Each new Placer counts all of them.
-constexpr size_t kMaxPendingCount = 1024;
-// From this many servers on, that limit and the initial repair window are larger by the factor. No
-// window grows beyond that: the network can saturate long before a command is lost.
+// From this many servers on, repairs are ordered by leader.
 constexpr size_t kMinLargeClusterSize = 500;
-constexpr size_t kLargeClusterFactor = 4;
-// The smallest repair window, as a divisor of the initial one.
-constexpr size_t kMinWindowDivisor = 8;
+
+// The bounds of the repair window, in multiples of `initial_repair_window`. It starts at one for
+// each kServersPerWindowFactor, and can grow to one for each kHostsPerWindowFactor: the network can
+// saturate long before a command is lost.
+constexpr double kMinWindowFactor = 0.125;
+constexpr double kMaxInitialWindowFactor = 4;
+constexpr double kMaxWindowFactor = 8;
+constexpr double kServersPerWindowFactor = 64;
+constexpr double kHostsPerWindowFactor = 32;
+
+// A target may always have this many bytes to receive, within the two bounds on their number of
+// copies. That keeps it busy until the master has learned of its progress.
+constexpr uint64_t kMinQueuedBytes = 16 * kMiB;
+constexpr uint64_t kMinQueuedLargeCopyCount = 16;
+constexpr uint64_t kMinQueuedSmallCopyCount = 128;
+
+// A pause starts after this many more repairs have been skipped than planned.
+constexpr size_t kMaxExcessSkipCount = 256;
+// It ends with the next tick, or when this many repairs for each server have finished.
+constexpr size_t kFinishedRepairsPerServer = 4;
 
 bool NeedsRetry(TabletCondition condition) {
   return condition == TabletCondition::kNoTarget || condition == TabletCondition::kNoSpace ||
@@ -67,13 +81,13 @@ void RepairPlanner::NoteChanges(const ClusterChanges& changes) {
 
 void RepairPlanner::NoteLostReplacement(const Replacement& replacement) {
   worklist_.AddTablet(replacement.tablet_id);
-  if (!replacement.is_repair || view_.running_time() < next_window_reduction_time_) return;
-  next_window_reduction_time_ = view_.running_time() + options_.command_retry_interval;
+  if (!replacement.is_repair) return;
   repair_window_ =
-      std::max(repair_window_ / 2, options_.initial_repair_window / kMinWindowDivisor + 1);
+      std::max(repair_window_ - 0.5, kMinWindowFactor * options_.initial_repair_window);
 }
 
-void RepairPlanner::NoteRefusal(TabletId tablet_id) {
+void RepairPlanner::NoteRefusal(TabletId tablet_id, ServerId leader_id) {
+  if (view_.FindLiveLeader(tablet_id) != leader_id) return worklist_.AddTablet(tablet_id);
   if (problems_.contains(tablet_id)) SetCondition(tablet_id, TabletCondition::kRefused);
 }
 
@@ -84,11 +98,17 @@ std::vector<Replacement> RepairPlanner::PlanReplacements() {
     leader_change_deadlines_.pop_front();
   }
   if (repair_queue_.empty()) QueueRetries();
-  if (!IsRepairActive()) repair_window_ = options_.initial_repair_window * GetClusterSizeFactor();
-  if (repair_queue_.empty())
+  const bool was_repair_active = IsRepairActive();
+  if (repair_queue_.empty()) {
     max_sweep_wait_time_ = view_.running_time() + options_.command_retry_interval;
+    repair_cursor_ = {};
+    excess_skip_count_ = 0;
+    pause_.reset();
+  }
   worklist_.VisitTablets(options_.batch_tablet_count,
                          [this](TabletId tablet_id) { QueueTablet(tablet_id); });
+  if (!was_repair_active && IsRepairActive()) ResetRepairWindow();
+  EndPauseIfDue();
   // The order of the repairs is known only after a sweep, but endless sweeps must not block them.
   if (worklist_.IsSweeping() && view_.running_time() < max_sweep_wait_time_) return {};
 
@@ -96,11 +116,7 @@ std::vector<Replacement> RepairPlanner::PlanReplacements() {
   if (placer_ && !placer_->StartNextStep(options_.tick_interval)) placer_.reset();
   size_t budget = options_.batch_tablet_count;
   const auto has_budget = [&] { return budget > 0 && !(placer_ && placer_->HasUsedStepBudget()); };
-  for (; has_budget() && CanStartQueuedRepair(); --budget) {
-    const TabletId tablet_id = std::get<TabletId>(*repair_queue_.begin());
-    repair_queue_.erase(repair_queue_.begin());
-    PlanReplacement(tablet_id, /*is_repair=*/true, replacements);
-  }
+  for (; has_budget() && CanStartQueuedRepair(); --budget) PlanNextRepair(replacements);
   for (; has_budget() && !move_queue_.empty() && !IsRepairActive(); --budget) {
     const TabletId tablet_id = *move_queue_.begin();
     if (!PlanReplacement(tablet_id, /*is_repair=*/false, replacements)) break;
@@ -114,17 +130,60 @@ bool RepairPlanner::HasBacklog() const {
   return !worklist_.empty() || CanStartQueuedRepair() || (retry_cursor_ && repair_queue_.empty());
 }
 
-size_t RepairPlanner::GetClusterSizeFactor() const {
-  return view_.servers().size() >= kMinLargeClusterSize ? kLargeClusterFactor : 1;
+void RepairPlanner::ResetRepairWindow() {
+  const auto server_count = static_cast<double>(view_.servers().size());
+  const auto host_count = static_cast<double>(view_.CountHostsAcceptingReplicas());
+  repair_window_ = options_.initial_repair_window *
+                   std::clamp(server_count / kServersPerWindowFactor, 1.0, kMaxInitialWindowFactor);
+  max_repair_window_ =
+      options_.initial_repair_window *
+      std::clamp(host_count / kHostsPerWindowFactor, kMaxInitialWindowFactor, kMaxWindowFactor);
+}
+
+void RepairPlanner::EndPauseIfDue() {
+  if (pause_ &&
+      (view_.running_time() > pause_->start_time ||
+       pause_->finished_repair_count >= kFinishedRepairsPerServer * view_.servers().size())) {
+    pause_.reset();
+    excess_skip_count_ = 0;
+  }
 }
 
 size_t RepairPlanner::CountRunningRepairs() const {
   return pending_.size() + CountTablets(TabletCondition::kRepairing);
 }
 
-bool RepairPlanner::CanStartQueuedRepair() const {
-  return !repair_queue_.empty() && pending_.size() < kMaxPendingCount * GetClusterSizeFactor() &&
-         CountRunningRepairs() < repair_window_;
+// The repairs with the fewest live voters take turns, so one whose target is busy delays no other.
+void RepairPlanner::PlanNextRepair(std::vector<Replacement>& output) {
+  if (static_cast<double>(CountRunningRepairs()) >= repair_window_ ||
+      excess_skip_count_ >= std::min(kMaxExcessSkipCount, repair_queue_.size())) {
+    pause_ = Pause{.start_time = view_.running_time()};
+    return;
+  }
+  auto next = repair_queue_.upper_bound(repair_cursor_);
+  if (next == repair_queue_.end() ||
+      std::get<int>(*next) != std::get<int>(*repair_queue_.begin())) {
+    next = repair_queue_.begin();
+  }
+  repair_cursor_ = *next;
+  if (PlanReplacement(std::get<TabletId>(repair_cursor_), /*is_repair=*/true, output)) {
+    repair_queue_.erase(repair_cursor_);
+    if (excess_skip_count_ > 0) --excess_skip_count_;
+  } else {
+    ++excess_skip_count_;
+  }
+}
+
+// A target may have as many copies to receive as the queue still holds for each target. So it first
+// gets half of an even share, and the bound falls as the repair proceeds: a slow target is left
+// with little when the others have finished. See journal/decisions/zone-repair.md.
+uint64_t RepairPlanner::ComputeMaxQueuedCopyCount(TabletId tablet_id) const {
+  const uint64_t data_bytes = std::max<uint64_t>(view_.GetLeader(tablet_id).data_bytes, 1);
+  const uint64_t min_count =
+      std::clamp(kMinQueuedBytes / data_bytes, kMinQueuedLargeCopyCount, kMinQueuedSmallCopyCount);
+  const uint64_t share = repair_queue_.size() / std::max<size_t>(placer_->receiver_count(), 1);
+  // The learner of an unavailable tablet counts as a queued copy, possibly forever.
+  return std::max(min_count, share) + CountUnavailableTablets();
 }
 
 ProblemCounts RepairPlanner::GetProblemCounts(TableId table_id) const {
@@ -289,8 +348,9 @@ void RepairPlanner::QueueTablet(TabletId tablet_id) {
   if (!diagnosis.needs_replacement) return;
   if (diagnosis.is_repair) {
     // In a small cluster, the copies of the last leaders would have too few targets to be even.
-    const ServerId leader_id =
-        GetClusterSizeFactor() > 1 ? view_.GetLeader(tablet_id).server_id : ServerId();
+    const ServerId leader_id = view_.servers().size() >= kMinLargeClusterSize
+                                   ? view_.GetLeader(tablet_id).server_id
+                                   : ServerId();
     repair_queue_.emplace(diagnosis.spare_voter_count, leader_id, tablet_id);
   } else {
     move_queue_.insert(tablet_id);
@@ -301,9 +361,9 @@ void RepairPlanner::RecordDiagnosis(TabletId tablet_id, const Diagnosis& diagnos
   if (const auto entry = problems_.find(tablet_id); entry != problems_.end()) {
     CountProblem(tablet_id, entry->second, -1);
     if (!diagnosis.condition) {
-      if (entry->second.last_target_id && !repair_queue_.empty() &&
-          repair_window_ < kLargeClusterFactor * options_.initial_repair_window) {
-        ++repair_window_;
+      if (entry->second.last_target_id && !repair_queue_.empty()) {
+        repair_window_ = std::min(repair_window_ + 1, max_repair_window_);
+        if (pause_) ++pause_->finished_repair_count;
       }
       problems_.erase(entry);
     }
@@ -369,7 +429,7 @@ bool RepairPlanner::PlanReplacement(TabletId tablet_id, bool is_repair,
   }
   if (!placer_) placer_.emplace(catalog_, view_, pending_, options_, random_);
   TabletProblem& problem = problems_.at(tablet_id);
-  const auto [target_id, lacks_space, unreachable_ids] =
+  const auto [target_id, lacks_space, unreachable_ids, queued_copy_count] =
       placer_->ChooseReplacementTarget(tablet_id, diagnosis.old_server_id, problem.last_target_id);
   if (!unreachable_ids.empty()) {
     PlanTransfer(tablet_id, unreachable_ids);
@@ -384,6 +444,7 @@ bool RepairPlanner::PlanReplacement(TabletId tablet_id, bool is_repair,
     SetCondition(tablet_id, lacks_space ? TabletCondition::kNoSpace : TabletCondition::kNoTarget);
     return true;
   }
+  if (is_repair && queued_copy_count >= ComputeMaxQueuedCopyCount(tablet_id)) return false;
   if (!is_repair) {
     if (std::cmp_greater_equal(placer_->GetIncomingCount(target_id),
                                options_.max_moves_per_server)) {

@@ -74,11 +74,13 @@ class RepairPlanner {
   // A command has had no effect within its time, which may be a sign of overload.
   void NoteLostReplacement(const Replacement& replacement);
 
-  // The tablet's leader has refused a replacement; it is planned again after the retry interval.
-  void NoteRefusal(TabletId tablet_id);
+  // The server `leader_id` has refused a replacement. If it still leads the tablet, that is planned
+  // again after the retry interval, and otherwise at once.
+  void NoteRefusal(TabletId tablet_id, ServerId leader_id);
 
   // Does a bounded amount of work. Returns repairs, those with the fewest live voters first, and
-  // then the moves off draining servers.
+  // then the moves off draining servers. A repair stays queued until its target has few enough
+  // copies to receive, so faster targets get more.
   std::vector<Replacement> PlanReplacements();
 
   // The transfers that PlanReplacements() has planned for tablets that a leader's cut link blocks.
@@ -115,6 +117,15 @@ class RepairPlanner {
     ServerId learner_id;
   };
 
+  // By spare voter count, and then by leader, so that repairs share commands, frames and copies.
+  using RepairKey = std::tuple<int, ServerId, TabletId>;
+
+  // While it lasts, no repair starts. So the next ones share a Placer, commands and copies.
+  struct Pause {
+    Duration start_time{};
+    size_t finished_repair_count = 0;
+  };
+
   Diagnosis DiagnoseTablet(TabletId tablet_id, const Tablet& tablet) const;
   bool IsChangingLeader(TabletId tablet_id) const;
   Diagnosis InspectTablet(TabletId tablet_id);
@@ -123,10 +134,13 @@ class RepairPlanner {
   void CountProblem(TabletId tablet_id, const TabletProblem& problem, int delta);
   void SetCondition(TabletId tablet_id, TabletCondition condition);
   void QueueRetries();
-  size_t GetClusterSizeFactor() const;
+  void ResetRepairWindow();
+  void EndPauseIfDue();
   size_t CountRunningRepairs() const;
-  bool CanStartQueuedRepair() const;
-  // Returns false if a move must wait for its target.
+  bool CanStartQueuedRepair() const { return !repair_queue_.empty() && !pause_; }
+  void PlanNextRepair(std::vector<Replacement>& output);
+  uint64_t ComputeMaxQueuedCopyCount(TabletId tablet_id) const;
+  // Returns false if the replacement must wait for its target.
   bool PlanReplacement(TabletId tablet_id, bool is_repair, std::vector<Replacement>& output);
   void PlanTransfer(TabletId tablet_id, const ServerIds& unreachable_ids);
 
@@ -139,8 +153,10 @@ class RepairPlanner {
   TabletWorklist worklist_{catalog_, view_};
   Duration max_sweep_wait_time_{};
   std::optional<Placer> placer_;  // Kept while repairs can start.
-  // By spare voter count, and then by leader, so that repairs share commands, frames and copies.
-  absl::btree_set<std::tuple<int, ServerId, TabletId>> repair_queue_;
+  absl::btree_set<RepairKey> repair_queue_;
+  RepairKey repair_cursor_;       // Of the last repair that was planned or skipped.
+  size_t excess_skip_count_ = 0;  // Skipped repairs, less those that were planned after them.
+  std::optional<Pause> pause_;
   absl::btree_set<TabletId> move_queue_;
   absl::btree_set<TabletId> retry_ids_;  // Whose condition may end without a change.
   std::vector<LeadershipTransfer> transfers_;
@@ -149,9 +165,10 @@ class RepairPlanner {
   std::deque<std::pair<Duration, TabletId>> leader_change_deadlines_;
 
   // The number of repairs that may be in progress. As in TCP's slow start, it grows by one with
-  // each finished repair while others wait, and is halved when commands are lost.
-  size_t repair_window_ = options_.initial_repair_window;
-  Duration next_window_reduction_time_{};
+  // each finished repair while others wait. It shrinks by 0.5 with each lost command, so one
+  // stalled leader does not slow the repairs of all others.
+  double repair_window_ = options_.initial_repair_window;
+  double max_repair_window_ = options_.initial_repair_window;
 
   absl::btree_map<TabletId, TabletProblem> problems_;
   std::array<size_t, kTabletConditionCount> condition_counts_{};

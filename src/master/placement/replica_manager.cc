@@ -1,9 +1,15 @@
 #include "master/placement/replica_manager.h"
 
 #include <algorithm>
+#include <iterator>
 #include <map>
 
 namespace nyala::master {
+namespace {
+
+constexpr size_t kMaxUnsentRepairsPerServer = 32;
+
+}  // namespace
 
 ReplicaManager::ReplicaManager(MasterContext& context)
     : context_(context),
@@ -36,7 +42,7 @@ void ReplicaManager::NoteChanges(const ClusterChanges& changes) {
 
 void ReplicaManager::RunStep(bool is_splitting) {
   ExpireReplacements();
-  SendReplacements(repair_planner_.PlanReplacements());
+  PlanAndSendRepairs();
   SendTransfers(repair_planner_.TakeTransfers());
   const bool may_move_replicas = !is_splitting && !repair_planner_.HasBacklog() &&
                                  !repair_planner_.IsRepairActive() &&
@@ -75,10 +81,29 @@ void ReplicaManager::BalanceLoad(bool may_move_replicas) {
   SendReplacements(plan.moves);
 }
 
+// One step plans few repairs for each leader of a large cluster. Those of several steps share a
+// command, and then frames, log syncs and copies.
+void ReplicaManager::PlanAndSendRepairs() {
+  const ClusterView& view = context_.view;
+  if (unsent_repairs_.empty()) first_unsent_repair_time_ = view.running_time();
+  std::ranges::copy(repair_planner_.PlanReplacements(), std::back_inserter(unsent_repairs_));
+  if (!repair_planner_.HasBacklog() || view.running_time() > first_unsent_repair_time_ ||
+      unsent_repairs_.size() >= kMaxUnsentRepairsPerServer * view.servers().size()) {
+    SendReplacements(std::exchange(unsent_repairs_, {}));
+  }
+}
+
 void ReplicaManager::SendReplacements(const std::vector<Replacement>& replacements) {
   std::map<ServerId, std::vector<Replacement>> batches;
   for (const Replacement& replacement : replacements) {
-    batches[context_.view.FindLiveLeader(replacement.tablet_id)].push_back(replacement);
+    const ServerId leader_id = context_.view.FindLiveLeader(replacement.tablet_id);
+    if (!leader_id || !context_.view.IsServerLive(replacement.new_server_id)) {
+      // The view has changed since an earlier step planned the replacement.
+      pending_.erase(replacement.tablet_id);
+      repair_planner_.NoteChanges({.tablet_ids = {replacement.tablet_id}});
+      continue;
+    }
+    batches[leader_id].push_back(replacement);
     context_.runtime.metrics.CountEvent(replacement.is_repair ? "master_requested_repairs_total"
                                                               : "master_requested_moves_total");
   }
@@ -94,14 +119,14 @@ void ReplicaManager::SendReplacements(const std::vector<Replacement>& replacemen
     }
     context_.CallTabletServer<proto::ReplaceReplicaResponse>(
         leader_id, proto::METHOD_REPLACE_REPLICA, request,
-        guard_.Wrap([this, batch = std::move(batch)](const auto& reply) {
-          HandleReplacementReply(batch, reply);
+        guard_.Wrap([this, leader_id = leader_id, batch = std::move(batch)](const auto& reply) {
+          HandleReplacementReply(leader_id, batch, reply);
         }));
   }
 }
 
 void ReplicaManager::HandleReplacementReply(
-    const std::vector<Replacement>& replacements,
+    ServerId leader_id, const std::vector<Replacement>& replacements,
     const absl::StatusOr<rpc::Reply<proto::ReplaceReplicaResponse>>& reply) {
   absl::btree_set<TabletId> refused_ids;
   if (reply.ok()) {
@@ -116,7 +141,7 @@ void ReplicaManager::HandleReplacementReply(
     if (refused_ids.contains(replacement.tablet_id)) {
       context_.runtime.metrics.CountEvent("master_refused_replacements_total");
       pending_.erase(entry);
-      repair_planner_.NoteRefusal(replacement.tablet_id);
+      repair_planner_.NoteRefusal(replacement.tablet_id, leader_id);
     } else {
       entry->second.expiry_time =
           context_.view.running_time() + context_.options.command_retry_interval;
@@ -129,7 +154,10 @@ void ReplicaManager::ExpireReplacements() {
   if (now < next_expiry_time_) return;
   next_expiry_time_ = now + context_.options.tick_interval;
   absl::erase_if(pending_, [&](const auto& entry) {
-    if (entry.second.expiry_time > now) return false;
+    // A reported configuration shows that only the catalog is behind.
+    if (entry.second.expiry_time > now ||
+        context_.view.newer_configurations().contains(entry.first))
+      return false;
     context_.runtime.metrics.CountEvent("master_lost_replacements_total");
     repair_planner_.NoteLostReplacement(entry.second);
     return true;

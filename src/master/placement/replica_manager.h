@@ -25,9 +25,10 @@ class ReplicaManager {
 
  private:
   void BalanceLoad(bool may_move_replicas);
+  void PlanAndSendRepairs();
   void SendReplacements(const std::vector<Replacement>& replacements);
   void HandleReplacementReply(
-      const std::vector<Replacement>& replacements,
+      ServerId leader_id, const std::vector<Replacement>& replacements,
       const absl::StatusOr<rpc::Reply<proto::ReplaceReplicaResponse>>& reply);
   void ExpireReplacements();
   void SendTransfers(const std::vector<LeadershipTransfer>& transfers);
@@ -35,6 +36,8 @@ class ReplicaManager {
 
   MasterContext& context_;
   PendingReplacements pending_;
+  std::vector<Replacement> unsent_repairs_;  // They are in `pending_` too.
+  Duration first_unsent_repair_time_{};
   LoadLedger ledger_;
   RepairPlanner repair_planner_;
   ReplicaBalancer replica_balancer_;

@@ -283,11 +283,14 @@ void ClusterView::ApplyReplicaStatus(ServerView& server, const proto::ReplicaSta
       reported.members_size() > int{kMaxReplicationFactor} + 1) {
     return;
   }
+  const auto newer = newer_configurations_.find(tablet_id);
+  if (newer != newer_configurations_.end() && reported.index() <= newer->second.index) return;
   absl::StatusOr<Configuration> configuration = replication::FromProto(reported);
-  if (configuration.ok() && reported.index() > newer_configurations_[tablet_id].index) {
-    newer_configurations_[tablet_id] = *std::move(configuration);
-    changes_.tablet_ids.push_back(tablet_id);
+  if (!configuration.ok()) return;
+  if (newer_configurations_.insert_or_assign(tablet_id, *std::move(configuration)).second) {
+    newer_configuration_ids_.insert(tablet_id);
   }
+  changes_.tablet_ids.push_back(tablet_id);
 }
 
 void ClusterView::ClearInventory(ServerView& server) {
@@ -327,7 +330,11 @@ void ClusterView::ForgetTablet(TabletId tablet_id) {
     SetDataBytes(tablet_id, *leader, 0);
     leaders_.Erase(tablet_id);
   }
-  newer_configurations_.erase(tablet_id);
+  EraseNewerConfiguration(tablet_id);
+}
+
+void ClusterView::EraseNewerConfiguration(TabletId tablet_id) {
+  if (newer_configurations_.erase(tablet_id) != 0) newer_configuration_ids_.erase(tablet_id);
 }
 
 ServerView& ClusterView::FindOrAddServer(ServerId server_id) {
@@ -534,7 +541,7 @@ void ClusterView::OnTabletChanged(TabletId tablet_id, const Configuration& old_c
   CountPendingChange(tablet_id, *new_configuration);
   const auto newer = newer_configurations_.find(tablet_id);
   if (newer != newer_configurations_.end() && newer->second.index <= new_configuration->index) {
-    newer_configurations_.erase(newer);
+    EraseNewerConfiguration(tablet_id);
   }
 }
 
@@ -590,6 +597,8 @@ void ClusterView::OnCatalogRestored() {
     return tablet == nullptr ? catalog_.IsTabletRetired(entry.first)
                              : entry.second.index <= tablet->configuration.index;
   });
+  absl::erase_if(newer_configuration_ids_,
+                 [&](TabletId tablet_id) { return !newer_configurations_.contains(tablet_id); });
 }
 
 }  // namespace nyala::master

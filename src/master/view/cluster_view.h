@@ -210,9 +210,12 @@ class ClusterView final : public CatalogObserver {
 
   bool HasLearners() const { return !counted_changes_.empty(); }
 
-  // The reported configurations that are newer than the catalog's.
-  const absl::btree_map<TabletId, Configuration>& newer_configurations() const {
+  // The reported configurations that are newer than the catalog's, and their tablets in order.
+  const absl::flat_hash_map<TabletId, Configuration>& newer_configurations() const {
     return newer_configurations_;
+  }
+  const absl::btree_set<TabletId>& newer_configuration_ids() const {
+    return newer_configuration_ids_;
   }
 
   // The servers whose address this master has heard, keyed by a counter that rises with each
@@ -268,6 +271,7 @@ class ClusterView final : public CatalogObserver {
   void SetLeader(TabletId tablet_id, TabletLeader& leader, ServerId server_id);
   void SetFailedVoter(TabletId tablet_id, ServerId server_id);
   void ForgetTablet(TabletId tablet_id);
+  void EraseNewerConfiguration(TabletId tablet_id);
 
   const Catalog& catalog_;
   const MasterOptions& options_;
@@ -288,7 +292,8 @@ class ClusterView final : public CatalogObserver {
   absl::btree_set<TabletId> large_tablet_ids_;
   absl::flat_hash_map<TabletId, ServerId> failed_voter_ids_;
   absl::btree_map<TabletId, CountedChange> counted_changes_;
-  absl::btree_map<TabletId, Configuration> newer_configurations_;
+  absl::flat_hash_map<TabletId, Configuration> newer_configurations_;
+  absl::btree_set<TabletId> newer_configuration_ids_;
   ClusterChanges changes_;
   TabletId max_reported_tablet_id_;
   uint64_t server_version_ = 0;

@@ -21,6 +21,11 @@ constexpr int kStartupSpeedup = 5;
 // Later, another cluster may have taken the former addresses of a cluster that is running.
 constexpr Duration kMasterCheckDuration = 1min;
 
+// Reports pause for this many round trips to the leader master, up to a fifth of the heartbeat
+// interval. Otherwise those of a large repair take all of its loop, and starve its planning.
+constexpr int kRoundTripsPerReportPause = 4;
+constexpr int kMaxReportPauseDivisor = 5;
+
 // If thousands of servers gave up on a busy master as quickly as a client does, their pings and
 // reconnections would keep it busy.
 rpc::RpcClientOptions MakeRpcOptions(Duration heartbeat_interval) {
@@ -133,8 +138,20 @@ void MasterReporter::ScheduleCreditRequest() {
 
 void MasterReporter::ScheduleReport() {
   if (report_timer_.is_pending()) return;
-  report_timer_.Start(runtime_.clock.GetMonotonicTime() + options_.report_delay,
-                      [this] { SendHeartbeats(); });
+  report_timer_.Start(
+      std::max(runtime_.clock.GetMonotonicTime() + options_.report_delay, report_pause_end_time_),
+      [this] { SendHeartbeats(); });
+}
+
+void MasterReporter::PauseReports(MonotonicTime send_time) {
+  const Duration round_trip = runtime_.clock.GetMonotonicTime() - send_time;
+  report_pause_end_time_ =
+      send_time + std::min(kRoundTripsPerReportPause * round_trip,
+                           options_.master_heartbeat_interval / kMaxReportPauseDivisor);
+  if (report_timer_.is_pending() && report_timer_.deadline() < report_pause_end_time_) {
+    report_timer_.Cancel();
+    ScheduleReport();
+  }
 }
 
 void MasterReporter::SendHeartbeats() {
@@ -222,6 +239,7 @@ void MasterReporter::SendHeartbeat(const LinkRef& link) {
         reply.ok() ? OnResponse(*link, reply->message) : OnFailure(*link, reply.status());
         if (link->state == Link::State::kConfirmed) {
           authorizer_.OnHeartbeatResponse(reply->message, send_time);
+          if (reply->message.is_from_leader()) PauseReports(send_time);
         }
         UpdateLinks();
         UpdateSuspects();

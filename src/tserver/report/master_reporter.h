@@ -74,6 +74,7 @@ class MasterReporter {
   bool SendExtraHeartbeats();  // Returns whether any master is reachable.
   void ScheduleCreditRequest();
   void ScheduleReport();
+  void PauseReports(MonotonicTime send_time);
   void SendHeartbeats();
   bool HasPendingReport(const Link& link) const;
   bool IsAlias(const Link& link) const;
@@ -106,6 +107,7 @@ class MasterReporter {
   const MonotonicTime start_time_ = runtime_.clock.GetMonotonicTime();
   Timer heartbeat_timer_;
   Timer report_timer_;
+  MonotonicTime report_pause_end_time_;
   Timer credit_timer_{runtime_.executor};
   uint64_t sequence_number_ = 0;
   bool has_been_confirmed_ = false;  // By any master, since the start.

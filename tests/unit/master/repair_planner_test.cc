@@ -3,6 +3,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <deque>
+#include <map>
+
 #include "unit/master/model/cluster_model.h"
 
 namespace nyala::master {
@@ -72,6 +75,98 @@ TEST_F(RepairPlannerTest, LostCommandsHalveTheRepairWindowOnce) {
   for (const Replacement& repair : PlanAfter(31s)) planner_.NoteLostReplacement(repair);
   model_.pending.clear();
   EXPECT_EQ(PlanAfter(100ms).size(), 100);
+}
+
+TEST_F(RepairPlannerTest, OneLostCommandBarelyShrinksTheRepairWindow) {
+  model_.options.initial_repair_window = 200;
+  model_.AddServers(6);
+  model_.CreateTable("events", 1000);
+  model_.StopServer(kVictimId);
+  const std::vector<Replacement> repairs = PlanAfter(31s);
+  model_.pending.erase(repairs[0].tablet_id);
+  planner_.NoteLostReplacement(repairs[0]);
+  model_.CompleteReplacement(repairs[1]);
+  EXPECT_GE(PlanAfter(100ms).size(), 2);
+}
+
+class UnevenTargetTest : public RepairPlannerTest {
+ protected:
+  static constexpr ServerId kSlowId{2};
+
+  void AddServerWithDisk() { model_.SetDiskCapacity(model_.AddServer(), 1000 * kGiB); }
+
+  void CreateTableOfLargeTablets(size_t server_count, uint32_t tablet_count) {
+    for (size_t count = 0; count < server_count; ++count) AddServerWithDisk();
+    const TableId table_id = model_.CreateTable("events", tablet_count);
+    for (const TabletId tablet_id : model_.catalog.GetTable(table_id).tablet_ids) {
+      model_.tablet_bytes[tablet_id] = 8 * kMiB;
+      model_.ElectLeader(tablet_id, model_.view.FindLiveLeader(tablet_id));
+    }
+  }
+
+  // Each target finishes up to 8 copies, and the slow one up to `slow_copy_count`.
+  void RunTick(size_t slow_copy_count) {
+    for (const Replacement& repair : PlanAfter(100ms)) {
+      model_.AddLearner(repair);
+      running_repairs_[repair.new_server_id].push_back(repair);
+    }
+    for (auto& [target_id, repairs] : running_repairs_) {
+      for (size_t count = target_id == kSlowId ? slow_copy_count : 8; count > 0 && !repairs.empty();
+           --count, repairs.pop_front()) {
+        model_.CompleteReplacement(repairs.front());
+      }
+    }
+  }
+
+  std::map<ServerId, std::deque<Replacement>> running_repairs_;
+};
+
+TEST_F(UnevenTargetTest, TargetWithHalfOfTheSpeedDoesNotLengthenTheRepair) {
+  CreateTableOfLargeTablets(9, 6000);
+  model_.StopServer(kVictimId);
+  model_.AdvanceTime(31s);
+  int tick_count = 0;
+  for (; CountReplicas(kVictimId) > 0 && tick_count < 1000; ++tick_count) RunTick(4);
+  // The 2,000 copies need 34 ticks at 60 per tick. With even shares, they take 63.
+  EXPECT_LE(tick_count, 38);
+}
+
+TEST_F(UnevenTargetTest, StalledTargetDelaysOnlyTheTabletsThatHaveNoOtherTarget) {
+  CreateTableOfLargeTablets(4, 2000);
+  const size_t blocked_count = 2000 - CountReplicas(kSlowId);
+  model_.StopServer(kVictimId);
+  model_.AdvanceTime(31s);
+  for (int count = 0; count < 100; ++count) RunTick(0);
+  EXPECT_EQ(CountReplicas(kVictimId), blocked_count);
+  for (int count = 0; count < 100; ++count) RunTick(8);
+  EXPECT_EQ(CountReplicas(kVictimId), 0);
+}
+
+TEST_F(UnevenTargetTest, LearnersOfUnavailableTabletsDoNotBlockTheirTarget) {
+  CreateTableOfLargeTablets(3, 100);
+  AddServerWithDisk();
+  model_.StopServer(kVictimId);
+  for (const Replacement& repair : PlanAfter(31s)) {
+    model_.AddLearner(repair);
+    model_.ReportReplica(model_.view.FindLiveLeader(repair.tablet_id), repair.tablet_id,
+                         model_.GetConfiguration(repair.tablet_id));
+  }
+  for (int count = 0; count < 100; ++count) RunTick(8);
+  EXPECT_GT(planner_.CountUnavailableTablets(), 0);
+  EXPECT_EQ(CountReplicas(kVictimId), planner_.CountUnavailableTablets());
+}
+
+TEST_F(RepairPlannerTest, DegradedServerIsNoTargetWhileOthersHaveFewCopies) {
+  model_.AddServers(8);
+  model_.CreateTable("events", 200);
+  model_.StopServer(kVictimId);
+  model_.AdvanceTime(31s);
+  proto::HeartbeatRequest heartbeat = model_.MakeHeartbeat(ServerId(2));
+  heartbeat.mutable_degradation()->set_reason(proto::Degradation::SLOW_DISK);
+  model_.view.ApplyHeartbeat(heartbeat);
+  const std::vector<Replacement> repairs = PlanAllRepairs(model_, planner_);
+  EXPECT_EQ(repairs.size(), 75);
+  EXPECT_EQ(std::ranges::count(repairs, ServerId(2), &Replacement::new_server_id), 0);
 }
 
 TEST(TabletWorklistTest, VisitsOnlyTheTabletsThatAChangeAffects) {
@@ -178,9 +273,23 @@ TEST_F(RepairPlannerTest, RefusedRepairIsRetriedAfterTheInterval) {
   model_.StopServer(kVictimId);
   const TabletId tablet_id = PlanAfter(31s).at(0).tablet_id;
   model_.pending.clear();
-  planner_.NoteRefusal(tablet_id);
+  planner_.NoteRefusal(tablet_id, model_.view.FindLiveLeader(tablet_id));
   EXPECT_TRUE(PlanAfter(100ms).empty());
   EXPECT_EQ(PlanAfter(1s).size(), 1);
+}
+
+TEST_F(RepairPlannerTest, RepairThatAFormerLeaderRefusedIsRetriedAtOnce) {
+  model_.AddServers(3);
+  model_.CreateTable("events", 1);
+  model_.AddServer();
+  model_.StopServer(kVictimId);
+  const TabletId tablet_id = PlanAfter(31s).at(0).tablet_id;
+  const ServerId former_leader_id = model_.view.FindLiveLeader(tablet_id);
+  model_.ElectLeader(tablet_id, former_leader_id == ServerId(2) ? ServerId(3) : ServerId(2));
+  EXPECT_TRUE(PlanAfter(100ms).empty());
+  model_.pending.clear();
+  planner_.NoteRefusal(tablet_id, former_leader_id);
+  EXPECT_EQ(PlanAfter(100ms).size(), 1);
 }
 
 TEST_F(RepairPlannerTest, TabletWithoutAMajorityIsReportedAndNotChanged) {

@@ -137,6 +137,45 @@ TEST_F(ScaleTest, FullReportLeadsToTheDeletionOfDroppedReplicas) {
   EXPECT_TRUE(cluster_.PollUntil([&] { return server.GetHost().ListTablets().empty(); }, 10s));
 }
 
+// The masters pay for each call as on real machines, where the reports of a large repair saturated
+// the leader's loop. See journal/decisions/zone-repair.md.
+TEST(ZoneRepairTest, MasterWorksInBatchesAndDoesNotLimitTheRepair) {
+  constexpr int64_t kServerCount = 60;
+  constexpr int64_t kTabletCount = 400 * kServerCount;
+  TestCluster cluster(0, 1, {.repair_delay = 3s});
+  for (int64_t index = 0; index < kServerCount; ++index) {
+    TestServer& server = cluster.AddTabletServer();
+    server.location = absl::StrCat("zone", index % 5);
+    server.node.Crash(CrashKind::kKill);
+    server.node.Start();
+  }
+  cluster.InitializeCluster();
+  ASSERT_EQ(cluster.CreateTable(MakeCreateRequest("events", kTabletCount)).status(),
+            absl::OkStatus());
+  cluster.world.RunFor(1s);
+  cluster.world.network().options().min_latency = 1500us;
+  cluster.world.network().options().max_latency = 3ms;
+  for (TestServer& master : cluster.masters) master.node.SetCapacity({.socket_call = {200us}});
+  int64_t lost_replica_count = 0;
+  for (TestServer& server : cluster.tservers) {
+    if (server.location != "zone0") continue;
+    lost_replica_count += std::ssize(server.GetHost().ListTablets());
+    server.node.Crash(CrashKind::kPowerLoss);
+  }
+
+  Metrics& metrics = cluster.WaitForLeaderMaster().node.metrics();
+  cluster.WaitUntil(
+      [&] { return metrics.GetMetric("master_requested_repairs_total").value() > 0; });
+  const Duration start_time = cluster.world.now();
+  const int64_t initial_request_count = metrics.GetMetric("rpc_requests_total").value();
+  ASSERT_TRUE(cluster.PollUntil(
+      [&] { return cluster.SumMetric("replacements_finished_total") >= lost_replica_count; }));
+  EXPECT_LT((cluster.world.now() - start_time) / 1ms, 1000);
+  EXPECT_LT(metrics.GetMetric("rpc_requests_total").value() - initial_request_count, 1000);
+  EXPECT_LT(cluster.SumMetric("copies_started_total"), lost_replica_count * 2 / 3);
+  EXPECT_EQ(cluster.SumMetric("master_requested_repairs_total"), lost_replica_count);
+}
+
 TEST(DirectoryTest, ServerOfALargeClusterLearnsASampleOfAddressesAndThoseThatMoved) {
   constexpr int64_t kServerCount = 200;
   TestCluster cluster(kServerCount);
