@@ -54,6 +54,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [The Java client and its connectors](decisions/java-client.md)
 - [Repairing a large tablet under full load](decisions/large-tablets.md)
 - [The leader resolves writes to full rows](decisions/leader-evaluates-writes.md)
+- [A new leader of the masters skips IDs](decisions/leaders-skip-ids.md)
 - [How the load generator checks its answers](decisions/load-generator.md)
 - [Load and bytes take precedence over counts, through one ledger](decisions/load-placement.md)
 - [Scanning 1,900,000 nearly empty tablets](decisions/location-cache.md)
@@ -326,6 +327,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Memtables kept an empty disk full](bugs/memtables-keep-empty-disk-full.md)
 - [A leader exited when a log file was missing](bugs/missing-log-file-stops-leader.md)
 - [Files from before and after a log rebuild committed a replaced entry](bugs/mixed-logs-commit-replaced-entry.md)
+- [After a move, a server that did not return had no name](bugs/moved-cluster-cannot-name-missing-server.md)
 - [Masters that had moved formed no group](bugs/moved-masters-form-no-group.md)
 - [A new leader served no table while its flushes hung](bugs/new-leader-waits-for-hung-flush.md)
 - [A new scan was refused as older than a finished alteration](bugs/new-scan-refused-after-column-swap.md)
@@ -352,6 +354,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A replica never applied again after its copy was postponed](bugs/postponed-copy-pauses-apply.md)
 - [No recovery from a power loss after a long network outage](bugs/power-loss-after-network-outage.md)
 - [Release 0.2.0 started on an upgraded directory](bugs/previous-release-opens-upgraded-directory.md)
+- [A planned promotion blamed a replicator that was catching up](bugs/promotion-blames-a-running-replicator.md)
 - [A purge left a dropped column's default in the parent of a split](bugs/purge-kept-default-in-parent.md)
 - [Python changed values on their way to a column](bugs/python-values-converted-silently.md)
 - [The advice for an unreadable log lost a corrupt sole survivor](bugs/quarantine-loses-corrupt-survivor.md)
@@ -403,6 +406,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A restore's progress table had one replica](bugs/restore-progress-has-one-replica.md)
 - [No backup could be restored at feature level 1](bugs/restore-refused-before-finalization.md)
 - [The documented grant for restores opened everyone's restores](bugs/restore-staging-bypasses-grants.md)
+- [A catalog that was rolled back assigned its lost IDs again](bugs/restored-catalog-reuses-ids.md)
 - [Two boots of one server counted in two majorities](bugs/restored-copy-gives-stale-gets.md)
 - [A restored replica forgot its term and vote](bugs/restored-replica-forgets-its-term.md)
 - [A restored table showed its half-loaded past](bugs/restored-table-shows-partial-history.md)
@@ -476,6 +480,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Writes to a tablet that could not commit blocked all tables of its server](bugs/stalled-tablet-blocks-other-tables.md)
 - [A standby followed a source that was restored from copies of its disks](bugs/standby-diverges-after-source-restore.md)
 - [A standby lost its source when the source's masters were replaced](bugs/standby-loses-replaced-source-masters.md)
+- [Without the source's masters, a standby got no rows](bugs/standby-stops-without-source-masters.md)
 - [A start on a full disk overwrote a synced batch](bugs/start-on-full-disk-overwrites-synced-batch.md)
 - [A start without space for its log blamed its witnesses](bugs/start-without-space-blames-witnesses.md)
 - [The status page reported moves as lagging replicas](bugs/status-page-reports-moves-as-lagging-replicas.md)

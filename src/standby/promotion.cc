@@ -165,8 +165,16 @@ void Promotion::WaitForName(const proto::StandbyStatus& table) {
 }
 
 void Promotion::WaitForReplicator(const proto::StandbyStatus& table) {
+  const proto::StandbyProgress& progress = table.state().progress();
+  const Timestamp written_timestamp =
+      std::max(progress.source_timestamp(), progress.resume_timestamp());
+  if (!first_written_timestamp_) first_written_timestamp_ = written_timestamp;
   if (runtime_.clock.GetMonotonicTime() < deadline_) return PollTable(kPollInterval);
-  const std::string& error = table.state().progress().error();
+  std::string error = progress.error();
+  if (error.empty() && written_timestamp > *first_written_timestamp_) {
+    error = absl::StrCat("it has advanced, but lags by ", table.lag_ms(),
+                         " ms; repeat the promotion, or raise its timeout");
+  }
   failures_.Fail(absl::UnavailableError(absl::StrCat(
       "standby table '", table.table_name(), "' has not caught up within the timeout: ",
       error.empty() ? "check that `nyalad replicator` runs" : error)));

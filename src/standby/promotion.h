@@ -69,8 +69,9 @@ class Promotion {
   std::optional<TableClient> source_;
   uint64_t table_id_ = 0;
   bool may_have_frozen_source_ = false;
-  std::optional<Timestamp> final_timestamp_;  // No write of the source follows it.
-  std::string frozen_schema_;                 // Of the source, encoded.
+  std::optional<Timestamp> final_timestamp_;          // No write of the source follows it.
+  std::optional<Timestamp> first_written_timestamp_;  // At the first wait for the replicator.
+  std::string frozen_schema_;                         // Of the source, encoded.
   MonotonicTime deadline_;
   Timer timer_;
   std::unique_ptr<Attempt> attempt_;

@@ -283,7 +283,11 @@ TEST_P(StandbyFaultTest, PlannedPromotionLosesNoRow) {
       replicator.Pause();
       end_fault = [&replicator] { replicator.Resume(); };
     }
-    const auto result = sites_.Promote({workload.options().table_name});
+    auto result = sites_.Promote({workload.options().table_name});
+    // With pages of one row, the catch-up after the faults can outlast one timeout.
+    if (absl::StrContains(result.status().message(), "it has advanced, but lags")) {
+      result = sites_.Promote({workload.options().table_name});
+    }
     ASSERT_THAT(result, IsOk());
     results.push_back(*result);
     end_fault();
