@@ -32,3 +32,5 @@ the follower sent a response without results as soon as it suspected the leader.
 | Postponed elections | 56 ms | 46 ms |
 
 A 45 ms stall there costs 42 elections instead of 497, and a write of 500 rows takes 41 ms either way.
+
+[noisy-machines.md](noisy-machines.md) later made the wait follow the leader's timeout, and removed the demotion that had prevented a longer one.

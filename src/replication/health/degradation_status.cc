@@ -18,13 +18,20 @@ bool HasQuorum(ObserverCounts counts, size_t peer_count, bool was_degraded) {
 }
 
 DegradationStatusMap CollectCandidates(ServerId self_id, const ReportMap& reports,
-                                       const DegradationStatusMap& previous) {
+                                       const DegradationStatusMap& previous,
+                                       const absl::btree_set<ServerId>& stalled_ids) {
+  const auto is_caused_by_stall = [&](const proto::Degradation& degradation) {
+    const ServerId server_id(degradation.server_id());
+    return degradation.reason() == proto::Degradation::UNREACHABLE_FOR_PEERS &&
+           stalled_ids.contains(server_id) && !previous.contains(server_id);
+  };
   DegradationStatusMap candidates;
   absl::btree_map<ServerId, ObserverCounts> observer_counts;
   for (const auto& [reporter_id, report] : reports) {
     // To a degraded server, healthy ones look slow.
     const bool is_trusted = !previous.contains(reporter_id);
     for (const proto::Degradation& observation : report->observations()) {
+      if (is_caused_by_stall(observation)) continue;
       const ServerId server_id(observation.server_id());
       if (server_id == reporter_id) {
         candidates.try_emplace(server_id, DegradationStatus{observation});
@@ -40,6 +47,7 @@ DegradationStatusMap CollectCandidates(ServerId self_id, const ReportMap& report
     if (reporter_id == self_id) continue;
     // A server that is cut off from its observers learns their verdict from its other peers.
     for (const proto::Degradation& verdict : report->verdicts()) {
+      if (is_caused_by_stall(verdict)) continue;
       const ServerId server_id(verdict.server_id());
       if (server_id == reporter_id || (server_id == self_id && is_trusted)) {
         candidates.try_emplace(server_id, DegradationStatus{verdict});
@@ -52,8 +60,10 @@ DegradationStatusMap CollectCandidates(ServerId self_id, const ReportMap& report
 }  // namespace
 
 DegradationStatusMap ComputeDegradationStatuses(ServerId self_id, const ReportMap& reports,
-                                                const DegradationStatusMap& previous) {
-  const DegradationStatusMap candidates = CollectCandidates(self_id, reports, previous);
+                                                const DegradationStatusMap& previous,
+                                                const absl::btree_set<ServerId>& stalled_ids) {
+  const DegradationStatusMap candidates =
+      CollectCandidates(self_id, reports, previous, stalled_ids);
   const size_t max_count = (reports.size() - 1) / 2;
   DegradationStatusMap verdicts;
   // A server that has lost most of its peers has a low `max_count`, and needs its own verdict most.

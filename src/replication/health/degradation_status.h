@@ -3,6 +3,7 @@
 #pragma once
 
 #include "absl/container/btree_map.h"
+#include "absl/container/btree_set.h"
 #include "base/ids.h"
 #include "base/units.h"
 #include "proto/health.pb.h"
@@ -22,7 +23,10 @@ using ReportMap = absl::btree_map<ServerId, const proto::HealthReport*>;
 // `reports` has an entry for this server and for each running peer; no other server gets a verdict.
 // A server's observation of itself needs no quorum. At most half as many servers as there are peers
 // are degraded, and those in `previous` come first.
+//
+// That a server in `stalled_ids` is unreachable starts no verdict: its stall explains the reports.
 DegradationStatusMap ComputeDegradationStatuses(ServerId self_id, const ReportMap& reports,
-                                                const DegradationStatusMap& previous);
+                                                const DegradationStatusMap& previous,
+                                                const absl::btree_set<ServerId>& stalled_ids = {});
 
 }  // namespace nyala::replication

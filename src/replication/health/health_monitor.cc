@@ -20,6 +20,7 @@ constexpr int kBaseRoundTripDivisor = 100'000;
 // other elections should have ended, and this verdict ends with the silence.
 constexpr Duration kMinUnreachableDuration = 20ms;
 constexpr int kUnreachableResponseTimeCount = 2;
+constexpr double kMinStallWeight = 0.2;
 constexpr Duration kRecentSlownessWindow = 60s;
 // Among saturated machines, a slightly slower one has a far longer queue. A demotion would only
 // move its load to the next. The normal delay grows with the square of the frame interval, since
@@ -121,7 +122,9 @@ void HealthMonitor::OnFrameReceived(ServerId server_id, const ReceivedFrame& fra
   } else if (frame.arrival_time > peer.sync_sample_time + 2 * frame.sync_latency) {
     sync_latencies_.RecordDelay(server_id, 0s);
   }
-  if (frame.arrival_time >= evaluation_time_ + kEvaluationInterval) ScheduleEvaluation();
+  // A report that the peer is unreachable is withdrawn at once.
+  if (frame.arrival_time >= evaluation_time_ + kEvaluationInterval || peer.outage_duration != 0s)
+    ScheduleEvaluation();
 }
 
 void HealthMonitor::OnRequest(const rpc::RequestHeader& header) {
@@ -193,6 +196,11 @@ void HealthMonitor::Evaluate() {
   UpdatePeers(std::min(now - std::exchange(evaluation_time_, now), kMaxElapsedTime));
   const double saturation = 1.0 * liveness_.median_frame_interval() / FramePacer::kMaxInterval;
   const auto normal_delay = std::chrono::round<Duration>(kMaxNormalDelay * saturation * saturation);
+  // Where other servers stall too, one long stall does not predict the next, and elections have
+  // already moved the leaderships that it delayed.
+  round_trips_.set_stall_weight(
+      std::max(kMinStallWeight,
+               1.0 * environment_.options.suspicion_timeout / liveness_.GetCommonTimeout()));
   round_trips_.Evaluate(now, normal_delay);
   saturated_round_trips_.Evaluate(
       now, std::max(normal_delay, is_overloaded_ ? kOverloadedNormalDelay : 0s));
@@ -211,7 +219,8 @@ void HealthMonitor::Evaluate() {
   for (const auto& [server_id, peer] : peers_) {
     if (liveness_.IsRunning(server_id)) reports.emplace(server_id, &peer.report);
   }
-  DegradationStatusMap verdicts = ComputeDegradationStatuses(self_id, reports, verdicts_);
+  DegradationStatusMap verdicts =
+      ComputeDegradationStatuses(self_id, reports, verdicts_, ListStalledServers(now));
   for (const auto& [server_id, verdict] : verdicts) {
     if (verdict.has_quorum || server_id == self_id) *report.add_verdicts() = verdict.degradation;
   }
@@ -251,6 +260,25 @@ void HealthMonitor::UpdatePeers(Duration elapsed) {
       saturated_round_trips_.RecordOutage(server_id, elapsed, /*is_excused=*/!is_saturated);
     }
   }
+}
+
+// The verdict that a server is unreachable is for those who still hear it. One that has stopped
+// altogether loses its leaderships by elections, and must keep the others when it resumes, although
+// the reports of its silence are then still in transit.
+absl::btree_set<ServerId> HealthMonitor::ListStalledServers(MonotonicTime now) const {
+  const MonotonicTime min_resumption_time =
+      now - liveness_.GetCommonTimeout() -
+      kUnreachableResponseTimeCount * liveness_.typical_response_time();
+  absl::btree_set<ServerId> server_ids;
+  const auto add_if_stalled = [&](ServerId server_id) {
+    if (liveness_.IsSuspect(server_id) ||
+        liveness_.GetLastResumptionTime(server_id) >= min_resumption_time) {
+      server_ids.insert(server_id);
+    }
+  };
+  add_if_stalled(server_state_.server_id());
+  for (const auto& [server_id, peer] : peers_) add_if_stalled(server_id);
+  return server_ids;
 }
 
 // A demotion would then only move a server's load to others that have no capacity for it.

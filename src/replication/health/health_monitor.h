@@ -66,6 +66,7 @@ class HealthMonitor {
   bool HasSlowResponses(ServerId server_id) const {
     return round_trips_.IsOutlier(server_id) || saturated_round_trips_.IsOutlier(server_id);
   }
+  absl::btree_set<ServerId> ListStalledServers(MonotonicTime now) const;
   bool WereMostPeersRecentlySlow() const;
   bool AreMostLinksCongested() const;
   void UpdateOverload(MonotonicTime now);

@@ -14,6 +14,8 @@ constexpr int kSlowDelayPerMedianPeak = 3;
 constexpr double kFullWeightFactor = 2;
 constexpr std::chrono::duration<double> kPeakDecayTime = 1s;
 constexpr Duration kMaxBurstDecayTime = 60s;
+// A peer with traffic that is delayed, but runs, gives a sample more often.
+constexpr Duration kMinStallDuration = 60ms;
 // In units of Options::max_slow_time.
 constexpr int kBurstGapFactor = 3;      // A longer time without a slow sample ends a burst.
 constexpr int kPersistenceFactor = 10;  // An outlier that is still slow after this is no burst.
@@ -30,7 +32,9 @@ void OutlierDetector::RecordDelay(ServerId server_id, Duration delay, bool is_ex
 void OutlierDetector::RecordOutage(ServerId server_id, Duration duration, bool is_excused) {
   Peer& peer = peers_[server_id];
   peer.is_in_outage = true;
-  if (!is_excused || peer.is_outlier) AddSlowTime(server_id, peer, duration);
+  if (is_excused && !peer.is_outlier) return;
+  AddSlowTime(server_id, peer, duration, /*is_stall=*/true);
+  peer.counted_outage += duration;
 }
 
 void OutlierDetector::Evaluate(MonotonicTime now, Duration normal_delay) {
@@ -58,23 +62,26 @@ void OutlierDetector::Evaluate(MonotonicTime now, Duration normal_delay) {
     const bool has_full_weight = *delay >= kFullWeightFactor * slow_delay;
     if (!std::exchange(peer.had_full_weight, has_full_weight) && has_full_weight &&
         options_.samples_running_operation) {
-      AddSlowTime(server_id, peer, slow_delay);
+      AddSlowTime(server_id, peer, slow_delay, /*is_stall=*/false);
     }
     if (peer.is_excused || *delay <= slow_delay) {
       ChangeBucketLevel(peer, -elapsed / options_.leak_divisor);
       continue;
     }
     const double weight = std::min(1.0, *delay / (kFullWeightFactor * slow_delay));
+    const Duration slow_time = std::min(elapsed, *delay) - std::exchange(peer.counted_outage, {});
     AddSlowTime(server_id, peer,
-                std::chrono::duration_cast<Duration>(weight * std::min(elapsed, *delay)));
+                std::chrono::duration_cast<Duration>(weight * std::max<Duration>(slow_time, 0s)),
+                /*is_stall=*/elapsed >= kMinStallDuration);
   }
 }
 
-void OutlierDetector::AddSlowTime(ServerId server_id, Peer& peer, Duration duration) {
+void OutlierDetector::AddSlowTime(ServerId server_id, Peer& peer, Duration duration,
+                                  bool is_stall) {
   const Duration limit = options_.max_slow_time;
   const MonotonicTime now = evaluation_time_;
   if (now > std::exchange(peer.last_slow_time, now) + kBurstGapFactor * limit) {
-    peer.burst_slow_time = {};
+    peer.burst_slow_time = peer.counted_outage = {};
   }
   peer.burst_slow_time += duration;
   if (!peer.is_outlier) peer.last_normal_time = now;
@@ -85,7 +92,8 @@ void OutlierDetector::AddSlowTime(ServerId server_id, Peer& peer, Duration durat
   }
   const std::chrono::duration<double> required_slow_time =
       std::clamp(2 * burst_peak_.GetDelay(), limit, kMaxEvidenceFactor * limit);
-  ChangeBucketLevel(peer, std::chrono::round<Duration>(duration * (limit / required_slow_time)));
+  const double weight = (is_stall ? stall_weight_ : 1) * (limit / required_slow_time);
+  ChangeBucketLevel(peer, std::chrono::round<Duration>(duration * weight));
 }
 
 void OutlierDetector::ChangeBucketLevel(Peer& peer, Duration change) const {

@@ -37,6 +37,9 @@ class OutlierDetector {
   // Judges the samples since the last call together. None below `normal_delay` is slow.
   void Evaluate(MonotonicTime now, Duration normal_delay = {});
 
+  // The share of an outage, or of a long gap between two samples, that fills a bucket.
+  void set_stall_weight(double weight) { stall_weight_ = weight; }
+
   bool IsOutlier(ServerId server_id) const;
   Duration GetPeakDelay(ServerId server_id) const;
 
@@ -47,6 +50,7 @@ class OutlierDetector {
     Duration peak_delay{};  // Decays exponentially.
     Duration slow_time{};
     Duration burst_slow_time{};  // Since the last gap between slow samples.
+    Duration counted_outage{};   // Of that burst. A slow sample will cover it again.
     MonotonicTime last_slow_time;
     MonotonicTime last_normal_time;  // When it last was no outlier.
     bool is_outlier = false;
@@ -55,12 +59,13 @@ class OutlierDetector {
     bool is_in_outage = false;     // Its peak is then stale.
   };
 
-  void AddSlowTime(ServerId server_id, Peer& peer, Duration duration);
+  void AddSlowTime(ServerId server_id, Peer& peer, Duration duration, bool is_stall);
   void ChangeBucketLevel(Peer& peer, Duration change) const;
 
   const Options options_;
   absl::btree_map<ServerId, Peer> peers_;
   CommonPeak burst_peak_;
+  double stall_weight_ = 1;
   MonotonicTime evaluation_time_;
 };
 

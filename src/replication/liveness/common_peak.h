@@ -25,14 +25,21 @@ class CommonPeak {
     if (peak != peaks_.end()) *peak = {};
   }
 
-  // Lowers the recorded delays exponentially. A batch waits for the slowest of all servers, so a
-  // large cluster can afford fewer errors about each, and remembers longer than a small one.
-  void ApplyDecay(Duration elapsed, std::chrono::duration<double> max_time_constant,
-                  size_t peer_count) {
+  // A batch waits for the slowest of all servers, so a large cluster can afford fewer errors about
+  // each, and remembers longer than a small one.
+  static double ComputeDecayFactor(Duration elapsed,
+                                   std::chrono::duration<double> max_time_constant,
+                                   size_t peer_count) {
     constexpr size_t kMaxPeerCount = 16;
     const double share =
         static_cast<double>(std::clamp<size_t>(peer_count, 4, kMaxPeerCount)) / kMaxPeerCount;
-    const double factor = std::exp(-elapsed / (max_time_constant * share * share));
+    return std::exp(-elapsed / (max_time_constant * share * share));
+  }
+
+  // Lowers the recorded delays exponentially.
+  void ApplyDecay(Duration elapsed, std::chrono::duration<double> max_time_constant,
+                  size_t peer_count) {
+    const double factor = ComputeDecayFactor(elapsed, max_time_constant, peer_count);
     for (Peak& peak : peaks_)
       peak.delay = std::chrono::duration_cast<Duration>(peak.delay * factor);
   }

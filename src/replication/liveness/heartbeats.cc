@@ -36,7 +36,8 @@ void Liveness::Tick() {
   tick_interval_ = options.heartbeat_interval * (is_idle ? kSlowIntervalFactor : 1);
   if (HasTraffic()) {
     // Long delays cause a long timeout, for which fewer heartbeats suffice.
-    const Duration timeout = std::max(loop_detector_.GetTimeout() / 2, common_timeout_);
+    const Duration timeout = std::max(loop_detector_.GetTimeout() / 2,
+                                      common_timeouts_.SelectTimeout(tick_delay_history_));
     const int64_t factor = std::max<int64_t>(timeout / options.suspicion_timeout, 1);
     Duration interval = options.suspicion_timeout / kTicksPerTimeout * factor;
     // Every other tick then shares the wake-up of a round.
@@ -85,7 +86,8 @@ void Liveness::SendOverdueHeartbeats() {
   environment_.runtime.metrics.CountEvent("late_liveness_ticks_total");
   for (auto& [server_id, peer] : peers_) {
     const bool may_suspect =
-        peer.is_monitor || now >= peer.connection.last_sent_time() + common_timeout_;
+        peer.is_monitor || now >= peer.connection.last_sent_time() +
+                                      common_timeouts_.SelectTimeout(tick_delay_history_);
     if (peer.is_reachable && may_suspect) peer.connection.SendHeartbeat();
   }
 }
@@ -121,7 +123,7 @@ void Liveness::RunPeriodicChecks(MonotonicTime now) {
   environment_.rounds.UpdateMode(peers_.size());
   UpdateClockBound(now);
   environment_.runtime.metrics.GetMetric("suspicion_timeout_milliseconds")
-      .Set(std::max(loop_detector_.GetTimeout(), common_timeout_) / 1ms);
+      .Set(std::max(loop_detector_.GetTimeout(), common_timeouts_.GetMaximum()) / 1ms);
   environment_.runtime.metrics.GetMetric("peer_response_microseconds")
       .Set(typical_response_time_ / 1us);
 }
@@ -129,6 +131,11 @@ void Liveness::RunPeriodicChecks(MonotonicTime now) {
 // Masters answer most requests without a Raft message, so their traffic does not show here.
 bool Liveness::HasTraffic() const {
   return environment_.options.is_master || traffic_periods_.count() >= kMinTrafficPeriodCount;
+}
+
+Duration Liveness::GetAnnouncedTimeout() const {
+  return std::max(loop_detector_.GetTimeout(),
+                  tick_delay_history_.LimitTimeout(common_timeouts_.peak));
 }
 
 // Each server takes its successors by ID, so that each monitors about equally many.
@@ -152,7 +159,7 @@ void Liveness::UpdateAnnouncement(Peer& peer) {
        .has_traffic = has_traffic,
        .heartbeat_interval = is_frequent ? GetMonitorInterval(tick_interval_)
                                          : environment_.options.heartbeat_interval * factor,
-       .min_timeout = loop_detector_.GetTimeout()});
+       .min_timeout = GetAnnouncedTimeout()});
 }
 
 void Liveness::UpdateClockBound(MonotonicTime now) {

@@ -103,6 +103,14 @@ Duration Liveness::GetRoundTripTime(ServerId server_id) const {
                                                             : Duration();
 }
 
+MonotonicTime Liveness::GetLastResumptionTime(ServerId server_id) const {
+  if (const Peer* peer = FindPeer(server_id)) return peer->last_resumption_time;
+  // The first tick after a stall may not have run yet.
+  const MonotonicTime now = environment_.GetTime();
+  const Duration pause = now - loop_detector_.due_time().value_or(now);
+  return pause >= environment_.options.suspicion_timeout ? now : last_resumption_time_;
+}
+
 std::vector<ServerId> Liveness::ListSuspectPeers() const {
   std::vector<ServerId> server_ids;
   for (const auto& [server_id, peer] : peers_) {
@@ -165,7 +173,7 @@ void Liveness::OnControlMessage(ServerId sender_id, const proto::LivenessMessage
 void Liveness::OnPeerAdded(ServerId server_id) {
   peers_.emplace(server_id,
                  Peer{server_id, *transport_.FindConnection(server_id),
-                      PeerMonitor(environment_.options, common_timeout_, environment_.GetTime())});
+                      PeerMonitor(environment_.options, common_timeouts_, environment_.GetTime())});
 }
 
 void Liveness::OnSessionStarted(ServerId server_id, bool is_new_boot) {
@@ -184,9 +192,10 @@ void Liveness::OnConnectionRefused(ServerId server_id) {
 
 void Liveness::OnFrameReceived(ServerId server_id, const ReceivedFrame& frame) {
   Peer& peer = peers_.at(server_id);
+  if (peer.state != PeerState::kLive) peer.last_resumption_time = frame.arrival_time;
   if (std::exchange(peer.state, PeerState::kLive) == PeerState::kSuspect) {
     environment_.runtime.metrics.CountEvent("peer_false_suspicions_total");
-    timeout_peak_.RecordDelay(server_id, 2 * common_timeout_);
+    timeout_peak_.RecordDelay(server_id, 2 * common_timeouts_.GetMaximum());
   }
   peer.monitor.OnFrameReceived(frame, last_poll_time_);
   peer.sync_latency = frame.sync_latency;
@@ -222,8 +231,13 @@ void Liveness::UpdateCommonDelays(MonotonicTime now) {
   DurationList queueing_delays;
   DurationList sync_latencies;
   DurationList frame_intervals = {transport_.frame_pacer().GetInterval()};
-  for (const auto& [server_id, peer] : peers_) {
+  const Duration elapsed = now - std::exchange(common_delay_update_time_, now);
+  const double decay_factor =
+      CommonPeak::ComputeDecayFactor(elapsed, kMaxTimeoutDecayTime, peers_.size());
+  tick_delay_history_.RecordDelay(now - tick_timer_.deadline(), decay_factor);
+  for (auto& [server_id, peer] : peers_) {
     if (peer.state != PeerState::kLive) continue;
+    peer.monitor.UpdateDelayHistory(decay_factor);
     round_trip_times.push_back(peer.monitor.mean_round_trip_time());
     queueing_delays.push_back(peer.monitor.GetQueueingDelay());
     timeout_peak_.RecordDelay(
@@ -235,11 +249,11 @@ void Liveness::UpdateCommonDelays(MonotonicTime now) {
   typical_response_time_ = ComputeMedian(round_trip_times) + ComputeMedian(sync_latencies) +
                            std::ranges::max(frame_intervals) / 2;
   median_frame_interval_ = ComputeMedian(frame_intervals);
-  timeout_peak_.ApplyDecay(now - std::exchange(common_delay_update_time_, now),
-                           kMaxTimeoutDecayTime, peers_.size());
-  common_timeout_ = std::min(
-      std::max(kTimeoutPerQueueingDelay * ComputeMedian(queueing_delays), timeout_peak_.GetDelay()),
-      environment_.options.down_timeout);
+  timeout_peak_.ApplyDecay(elapsed, kMaxTimeoutDecayTime, peers_.size());
+  const Duration max_timeout = environment_.options.down_timeout;
+  common_timeouts_ = {
+      .queueing = std::min(kTimeoutPerQueueingDelay * ComputeMedian(queueing_delays), max_timeout),
+      .peak = std::min(timeout_peak_.GetDelay(), max_timeout)};
 }
 
 // What stops this server, such as a pause of the whole machine, may stop its peers too. A loop that
@@ -249,6 +263,7 @@ void Liveness::DiscountLocalPause(MonotonicTime now) {
       now - std::max(loop_detector_.due_time().value_or(now), last_pause_end_time_);
   if (pause < environment_.options.suspicion_timeout / 3) return;
   last_pause_end_time_ = now;
+  if (pause >= environment_.options.suspicion_timeout) last_resumption_time_ = now;
   for (auto& [server_id, peer] : peers_) {
     // The pause may have begun at any time since the previous tick.
     peer.monitor.DiscountLocalPause(pause + tick_interval_, now);

@@ -62,6 +62,20 @@ class Liveness {
   // Of this server and its peers. Non-zero if most of their machines are saturated.
   Duration median_frame_interval() const { return median_frame_interval_; }
 
+  // How long `server_id` may be overdue before it is suspect. Requires a peer.
+  Duration GetTimeout(ServerId server_id) const {
+    return peers_.at(server_id).monitor.GetTimeout();
+  }
+
+  // The same for a peer that stalls as long as others recently have.
+  Duration GetCommonTimeout() const {
+    return std::max(environment_.options.suspicion_timeout, common_timeouts_.GetMaximum());
+  }
+
+  // When the last suspicion of `server_id` ended. For this server, that is when its last stall
+  // ended for which peers may have suspected it.
+  MonotonicTime GetLastResumptionTime(ServerId server_id) const;
+
   // See Replica::ProbeLeader().
   void ProbeServer(ServerId server_id);
   // Likewise, unless bytes have arrived from it within `min_silence`.
@@ -84,6 +98,7 @@ class Liveness {
     PeerState state = PeerState::kLive;
     Duration sync_latency{};
     Duration frame_interval{};
+    MonotonicTime last_resumption_time = MonotonicTime::min();
     bool is_monitor = true;  // Of this server, while reachable.
     bool is_serving = false;
     bool is_reachable = false;
@@ -110,6 +125,7 @@ class Liveness {
   void SendOverdueHeartbeats();
   void RunPeriodicChecks(MonotonicTime now);
   bool HasTraffic() const;
+  Duration GetAnnouncedTimeout() const;
   void ChooseMonitors();
   void UpdateAnnouncement(Peer& peer);
   void UpdateClockBound(MonotonicTime now);
@@ -125,12 +141,14 @@ class Liveness {
   Duration tick_interval_;
   MonotonicTime next_periodic_check_time_;
   MonotonicTime last_pause_end_time_;
+  MonotonicTime last_resumption_time_ = MonotonicTime::min();
   MonotonicTime last_poll_time_;   // What had arrived by then has been read.
   FailureDetector loop_detector_;  // Measures how late this server's own heartbeats are.
   std::optional<MonotonicTime> overdue_heartbeat_time_;  // Only with traffic.
   CommonPeak timeout_peak_;
   MonotonicTime common_delay_update_time_;
-  Duration common_timeout_{};  // No peer's timeout is lower.
+  CommonTimeouts common_timeouts_;
+  DelayHistory tick_delay_history_;
   Duration typical_response_time_{};
   Duration median_frame_interval_{};
   uint64_t traffic_byte_count_ = 0;

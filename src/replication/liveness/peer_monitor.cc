@@ -12,10 +12,10 @@ constexpr std::chrono::duration<double> kFrameGapDecayTime = 1s;
 
 }  // namespace
 
-PeerMonitor::PeerMonitor(const HostOptions& options, const Duration& common_timeout,
+PeerMonitor::PeerMonitor(const HostOptions& options, const CommonTimeouts& common_timeouts,
                          MonotonicTime now)
     : options_(options),
-      common_timeout_(common_timeout),
+      common_timeouts_(common_timeouts),
       detector_({options.suspicion_timeout, options.max_suspicion_timeout}),
       announcement_{.heartbeat_interval = options.heartbeat_interval},
       peak_frame_gap_(options.heartbeat_interval) {
@@ -82,7 +82,9 @@ MonotonicTime PeerMonitor::GetDeadline(PeerState state) const {
   deadline = std::min(deadline, start_time + timeout);
   if (!report_) return deadline;
   // No local pause is discounted here, so the busiest follower does not set the outage.
-  return std::min(deadline, std::max(report_->deadline, last_received_time_ + timeout));
+  // Nor is a timeout inherited, since this server's own stalls may have entered `delay_history_`.
+  const Duration min_silence = std::max(GetLinkTimeout(), common_timeouts_.queueing);
+  return std::min(deadline, std::max(report_->deadline, last_received_time_ + min_silence));
 }
 
 }  // namespace nyala::replication

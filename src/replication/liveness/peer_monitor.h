@@ -7,6 +7,7 @@
 
 #include "base/failure_detector.h"
 #include "replication/host_options.h"
+#include "replication/liveness/delay_history.h"
 #include "replication/transport/transport_events.h"
 
 namespace nyala::replication {
@@ -17,10 +18,21 @@ enum class PeerState : uint8_t {
   kDown,     // Its messages are dropped, and it counts toward no reachable quorum.
 };
 
+// What the delays of all peers call for.
+struct CommonTimeouts {
+  Duration GetMaximum() const { return std::max(queueing, peak); }
+  Duration SelectTimeout(const DelayHistory& history) const {
+    return std::max(queueing, history.LimitTimeout(peak));
+  }
+
+  Duration queueing{};  // Follows the median link, and applies to every peer.
+  Duration peak{};      // Follows the stalls of the second worst peer.
+};
+
 class PeerMonitor {
  public:
-  // `common_timeout` is the owner's current lower bound for the timeouts of all peers.
-  PeerMonitor(const HostOptions& options, const Duration& common_timeout, MonotonicTime now);
+  // `common_timeouts` are the owner's current ones.
+  PeerMonitor(const HostOptions& options, const CommonTimeouts& common_timeouts, MonotonicTime now);
 
   // The frame had not arrived at `poll_time`. Its wait since then may be this server's fault.
   void OnFrameReceived(const ReceivedFrame& frame, MonotonicTime poll_time);
@@ -58,7 +70,14 @@ class PeerMonitor {
   }
   // What the delays of this peer alone call for.
   Duration GetLinkTimeout() const;
-  Duration GetTimeout() const { return std::max(GetLinkTimeout(), common_timeout_); }
+  Duration GetTimeout() const {
+    return std::max(GetLinkTimeout(), common_timeouts_.SelectTimeout(delay_history_));
+  }
+
+  // See DelayHistory::RecordDelay().
+  void UpdateDelayHistory(double decay_factor) {
+    delay_history_.RecordDelay(detector_.GetPeakDelay(), decay_factor);
+  }
 
  private:
   struct Report {
@@ -69,8 +88,9 @@ class PeerMonitor {
   void EndSilence(MonotonicTime time);
 
   const HostOptions& options_;
-  const Duration& common_timeout_;
+  const CommonTimeouts& common_timeouts_;
   FailureDetector detector_;
+  DelayHistory delay_history_;
   LivenessAnnouncement announcement_;
   MonotonicTime last_received_time_;
   Duration peak_frame_gap_;  // The longest recent time between two frames.

@@ -139,9 +139,11 @@ void SharedLog::OnSynced() {
   if (last_record_offset_ >= position_) {
     position_ = log_->GetSyncedOffset();
     const MonotonicTime now = environment_.GetTime();
-    last_sync_duration_ = now - std::exchange(sync_start_time_, now);
-    if (last_sync_duration_ >= peak_sync_duration_ || now >= peak_expiry_time_) {
-      peak_sync_duration_ = last_sync_duration_;
+    const Duration duration = now - std::exchange(sync_start_time_, now);
+    const Duration repeated_duration =
+        std::min(duration, std::exchange(last_sync_duration_, duration));
+    if (repeated_duration >= peak_sync_duration_ || now >= peak_expiry_time_) {
+      peak_sync_duration_ = repeated_duration;
       peak_expiry_time_ = now + kPeakLifetime;
     }
   }
@@ -152,11 +154,12 @@ Duration SharedLog::GetSyncLatency() const {
   return std::max(last_sync_duration_, log_->GetSyncDuration());
 }
 
-// A pause of the process lengthens one sync arbitrarily, so the figure is capped.
+// A pause of the process lengthens one sync arbitrarily, which says nothing about the next ones.
 Duration SharedLog::GetPeakSyncLatency() const {
   const Duration peak =
       environment_.GetTime() < peak_expiry_time_ ? peak_sync_duration_ : Duration();
-  return std::min(std::max(peak, GetSyncLatency()), environment_.options.max_suspicion_timeout / 2);
+  return std::min(std::max(peak, std::min(last_sync_duration_, log_->GetSyncDuration())),
+                  environment_.options.max_suspicion_timeout / 2);
 }
 
 }  // namespace nyala::replication

@@ -64,7 +64,7 @@ class SharedLog {
   // The duration of the last sync, or of the running one if that is longer.
   Duration GetSyncLatency() const;
 
-  // The same for the slowest sync of the last few seconds.
+  // The longest time that each of two successive syncs has taken in the last few seconds.
   Duration GetPeakSyncLatency() const;
 
   // Follows a change of the options' log limits.

@@ -509,7 +509,10 @@ void HostedReplica::RecordRequest() {
 
 void HostedReplica::AbandonSuspectLeader() {
   const ServerId leader_id = group_.leader_id();
-  if (dependencies_.liveness.IsSuspect(leader_id)) GetGroupForInput().OnServerDown(leader_id);
+  if (dependencies_.liveness.IsSuspect(leader_id) &&
+      !replicas_.failover_scheduler().AwaitsLongerSilence(leader_id)) {
+    GetGroupForInput().OnServerDown(leader_id);
+  }
 }
 
 absl::Status HostedReplica::CheckDiskSpace() {

@@ -46,6 +46,7 @@ class ReplicaSet {
   Callbacks& callbacks() { return callbacks_; }
   Checkpointer& checkpointer() { return checkpointer_; }
   Outbox& outbox() { return outbox_; }
+  const FailoverScheduler& failover_scheduler() const { return failover_scheduler_; }
   raft::StragglerTracker& stragglers() { return stragglers_; }
   // The commands that all replicas have received during their current apply pauses.
   uint64_t& paused_command_bytes() { return paused_command_bytes_; }

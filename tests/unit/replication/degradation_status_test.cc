@@ -15,7 +15,8 @@ constexpr Degradation::Reason kSlow = Degradation::SLOW_RESPONSES;
 constexpr Degradation::Reason kUnreachable = Degradation::UNREACHABLE_FOR_PEERS;
 
 // Of nine servers, one per element of `reasons` reports the last.
-bool IsDegraded(const std::vector<Degradation::Reason>& reasons, bool was_degraded = false) {
+bool IsDegraded(const std::vector<Degradation::Reason>& reasons, bool was_degraded = false,
+                bool has_stalled = false) {
   std::array<proto::HealthReport, 9> reports;
   const ServerId observed_id(reports.size());
   ReportMap report_map;
@@ -28,7 +29,10 @@ bool IsDegraded(const std::vector<Degradation::Reason>& reasons, bool was_degrad
   }
   DegradationStatusMap previous;
   if (was_degraded) previous.try_emplace(observed_id);
-  return ComputeDegradationStatuses(ServerId(1), report_map, previous).contains(observed_id);
+  absl::btree_set<ServerId> stalled_ids;
+  if (has_stalled) stalled_ids.insert(observed_id);
+  return ComputeDegradationStatuses(ServerId(1), report_map, previous, stalled_ids)
+      .contains(observed_id);
 }
 
 TEST(DegradationStatusTest, SlownessNeedsThreeObservers) {
@@ -40,6 +44,14 @@ TEST(DegradationStatusTest, SlownessNeedsThreeObservers) {
 TEST(DegradationStatusTest, UnreachabilityNeedsTwoObservers) {
   EXPECT_FALSE(IsDegraded({kUnreachable}));
   EXPECT_TRUE(IsDegraded({kUnreachable, kUnreachable}));
+}
+
+TEST(DegradationStatusTest, StallExplainsOnlyNewUnreachability) {
+  EXPECT_FALSE(
+      IsDegraded({kUnreachable, kUnreachable}, /*was_degraded=*/false, /*has_stalled=*/true));
+  EXPECT_TRUE(
+      IsDegraded({kUnreachable, kUnreachable}, /*was_degraded=*/true, /*has_stalled=*/true));
+  EXPECT_TRUE(IsDegraded({kSlow, kSlow, kSlow}, /*was_degraded=*/false, /*has_stalled=*/true));
 }
 
 TEST(DegradationStatusTest, VerdictLastsWhileTwoObserversRemain) {
