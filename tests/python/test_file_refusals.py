@@ -90,6 +90,20 @@ def test_row_below_another_header_is_no_header(read_csv, text):
 
 
 @pytest.mark.parametrize(
+    "text",
+    ["Oslo,3\nBern,4\n", "2027-01-13;Ann\n2027-01-14;Bob\n", "Report\n\nOslo,2026\nBern,2027\n"],
+)
+def test_first_row_of_a_file_without_a_header_is_not_lost(read_csv, text):
+    with pytest.raises(nyala.InvalidArgument, match=r"may be data.*--header-row"):
+        read_csv(text, GENERATED_KEY)
+
+
+@pytest.mark.parametrize("header", ["city,2026", "city,2027-01-13", "city,q1"])
+def test_header_with_a_year_or_a_date_needs_no_option(read_csv, header):
+    assert len(read_csv(f"{header}\nOslo,3\nBern,4\n", GENERATED_KEY)[0]) == 2
+
+
+@pytest.mark.parametrize(
     "title",
     [
         "Stock\n",

@@ -16,6 +16,12 @@ from nyala.files.spellings import NULL_TEXTS, AmbiguousText
 
 DELIMITERS = ",;\t|"
 HEADER_SEARCH_ROW_COUNT = 100
+# The first match decides.
+NUMBER_PATTERNS = [
+    ("year", r"(?:19|20)\d\d"),
+    ("date", r"\d+[-/][-/\d]+(?:[ T].*)?|\d+\.\d\d?\.\d+"),
+    ("number", r"\W*\d[\W\d]*"),
+]
 
 
 class Header(NamedTuple):
@@ -172,6 +178,7 @@ def find_header_by_width(text: str, options: ReadOptions) -> Header | None:
     header = _select_delimiter([each for each in headers if each.row_number == first_row_number])
     if header is not None:
         _check_row_above(header, rows_by_delimiter[header.delimiter])
+        _check_numeric_names(header, rows_by_delimiter[header.delimiter])
     return header
 
 
@@ -206,6 +213,30 @@ def _check_row_above(header: Header, rows: list[Header]) -> None:
             f"row {row_above.row_number} may be the header, or a title above the header in row "
             f"{header.row_number}; pass --header-row with the number of the header"
         )
+
+
+def _check_numeric_names(header: Header, rows: list[Header]) -> None:
+    """Without a name above digits, a number above numbers shows that the file may lack a header.
+
+    A year above other numbers, or a date, is the name of a column in a pivot table.
+    """
+    if _has_name_above_digits(header, rows):
+        return
+    data_rows = [row.names for row in rows[header.row_number :] if row.count_names()]
+    for index, name in enumerate(header.names):
+        if (kind := _classify_number(name)) is None:
+            continue
+        kinds = [_classify_number(cells[index]) for cells in data_rows if index < len(cells)]
+        if 2 * kinds.count(kind) > len(kinds):
+            raise AmbiguousText(
+                f"row {header.row_number} may be data, because {name!r} resembles the values below "
+                f"it; add a header to the file, or pass --header-row {header.row_number} if that "
+                "row is the header"
+            )
+
+
+def _classify_number(text: str) -> str | None:
+    return next((kind for kind, pattern in NUMBER_PATTERNS if re.fullmatch(pattern, text)), None)
 
 
 def _has_name_above_digits(header: Header, rows: list[Header]) -> bool:
