@@ -14,12 +14,12 @@ from pyarrow import flight
 
 from nyala.client import Client
 from nyala.errors import Error, InvalidArgument, PermissionDenied, Unavailable
-from nyala.flight.jdbc_driver import JdbcDetector, restore_integer
+from nyala.flight.jdbc_driver import JdbcDetector, restore_integer, restore_row_count
 from nyala.flight.messages import Message, create_message, pack_message, unpack_message
 from nyala.flight.metadata import read_metadata
 from nyala.flight.worker import bind_parameter_columns
 from nyala.flight.worker_pool import WorkerPool
-from nyala.sql.preparation import describe_statement
+from nyala.sql.preparation import describe_statement, is_row_count
 
 # gRPC clients refuse a message above 4 MiB by default.
 MAX_BATCH_BYTES = 2 << 20
@@ -37,6 +37,8 @@ class StatementHandle(pydantic.BaseModel):
     statement: str
     bound_statement: str | None = None
     widened_parameter_indexes: frozenset[int] = frozenset()
+    row_count_indexes: frozenset[int] = frozenset()  # Those among them of a LIMIT or an OFFSET.
+    truncates_timestamps: bool = False
 
     def to_bytes(self) -> bytes:
         return self.model_dump_json().encode()
@@ -164,12 +166,15 @@ class FlightSqlServer(flight.FlightServerBase):
                 )
             columns = batch.columns
         for index, column in enumerate(columns):
-            if index in handle.widened_parameter_indexes:
+            if index in handle.row_count_indexes:
+                columns[index] = restore_row_count(index, column)
+            elif index in handle.widened_parameter_indexes:
                 columns[index] = restore_integer(index, column)
         handle.bound_statement = self._workers.call_function(
             bind_parameter_columns,
             handle.statement,
             columns,
+            handle.truncates_timestamps,
             user_name=self._user_name,
             is_cancelled=context.is_cancelled,
         )
@@ -206,6 +211,10 @@ class FlightSqlServer(flight.FlightServerBase):
             parameter_schema, handle.widened_parameter_indexes = jdbc.widen_integers(
                 parameter_schema
             )
+            handle.row_count_indexes = frozenset(
+                index for index, field in enumerate(parameter_schema) if is_row_count(field)
+            )
+            handle.truncates_timestamps = jdbc.truncates_timestamps
         result = create_message(
             "ActionCreatePreparedStatementResult",
             prepared_statement_handle=handle.to_bytes(),

@@ -15,6 +15,7 @@ import pyarrow as pa
 
 from nyala.client import Client, connect
 from nyala.errors import Error
+from nyala.flight.jdbc_driver import list_truncated_timestamps
 from nyala.sql.preparation import bind_parameters
 from nyala.sql.statement import open_result
 
@@ -30,9 +31,13 @@ def stream_result(client: Client, statement: str) -> Generator[Any, None, None]:
         yield sink.getvalue()
 
 
-def bind_parameter_columns(client: Client, statement: str, columns: list[pa.Array]) -> str:
+def bind_parameter_columns(
+    client: Client, statement: str, columns: list[pa.Array], truncates_timestamps: bool
+) -> str:
     """Each column has one value. A scalar would be pickled as a Python value, which may differ."""
-    return bind_parameters(client, statement, [column[0] for column in columns])
+    values = [column[0] for column in columns]
+    truncated_values = list_truncated_timestamps(values) if truncates_timestamps else {}
+    return bind_parameters(client, statement, values, truncated_values)
 
 
 def _exit_with_server() -> None:

@@ -6,8 +6,9 @@ A value replaces its parameter in the syntax tree, so the servers evaluate it as
 import contextlib
 import json
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from decimal import Decimal
+from typing import NamedTuple
 
 import duckdb
 import pyarrow as pa
@@ -29,6 +30,9 @@ UNUSED_TIMESTAMP = 1
 TYPE_PROBE_TEMPLATE = "pi(a, NULL)"
 TYPE_PROBE_PATTERN = re.compile(r"""argument types 'pi\((.*), "NULL"\)'""")
 INFERRED_TYPE_METADATA = {b"nyala:type_origin": b"column"}
+ROW_COUNT_METADATA = {b"nyala:type_origin": b"limit"}
+# The first term is what the tablet servers can evaluate.
+GUARDED_COMPARISON_TEMPLATE = "(a OR b) AND CASE WHEN b THEN error(c) ELSE true END"
 
 
 def describe_statement(client: Client, statement: str) -> tuple[pa.Schema, pa.Schema]:
@@ -56,8 +60,27 @@ def has_inferred_type(parameter: pa.Field) -> bool:
     return bool(parameter.metadata == INFERRED_TYPE_METADATA)
 
 
-def bind_parameters(client: Client, statement: str, values: Sequence[pa.Scalar]) -> str:
-    """Returns a statement without parameters. `values` are in the parameter schema's order."""
+def is_row_count(parameter: pa.Field) -> bool:
+    """Whether `parameter` occurs only as the operand of a LIMIT or an OFFSET."""
+    return bool(parameter.metadata == ROW_COUNT_METADATA)
+
+
+class TruncatedValue(NamedTuple):
+    """A parameter whose true value may be anywhere from its sent value to below `upper_bound`."""
+
+    upper_bound: pa.Scalar
+    is_exact_in_ranges: bool  # Whether only a test for equality must allow for that.
+    message: str  # Of the error if a compared column has a value between the two.
+
+
+def bind_parameters(
+    client: Client,
+    statement: str,
+    values: Sequence[pa.Scalar],
+    truncated_values: Mapping[int, TruncatedValue] | None = None,
+) -> str:
+    """Returns a statement without parameters. `values` are in the parameter schema's order, and
+    `truncated_values` are by index."""
     session = create_session(client)
     with session.connection, translate_errors(session):
         explain_prefix, _, root = parse_statement(session, statement)
@@ -65,7 +88,46 @@ def bind_parameters(client: Client, statement: str, values: Sequence[pa.Scalar])
         if len(values) != len(names):
             raise InvalidArgument(f"expected {len(names)} parameters, but got {len(values)}")
         literals = dict(zip(names, map(_format_literal, values), strict=True))
+        if root and truncated_values:
+            values_by_name = {names[index]: each for index, each in truncated_values.items()}
+            for node in list(walk_tree(root)):
+                _guard_comparison(session, node, values_by_name)
         return _substitute_literals(session, root, literals) if root and names else statement
+
+
+def _guard_comparison(
+    session: Session, node: Node, values_by_name: Mapping[str, TruncatedValue]
+) -> None:
+    """Makes a comparison of a column with a truncated value fail for an undecidable row."""
+    if node.get("type") == "OPERATOR_COALESCE":
+        return
+    operands = _list_operands(node)
+    columns = [each for each in operands if each["class"] == "COLUMN_REF"]
+    is_range = any(word in str(node.get("type")) for word in ("LESS", "GREATER", "BETWEEN"))
+    create_expression = session.syntax.create_expression
+    terms, message = [], ""
+    for operand in operands:
+        parameter = operand["child"] if operand["class"] == "CAST" else operand
+        value = values_by_name.get(parameter["identifier"]) if _is_parameter(parameter) else None
+        if value is None or (is_range and value.is_exact_in_ranges):
+            continue
+        template = f"a > b AND a < {_format_literal(value.upper_bound)}"
+        terms += [create_expression(template, a=each, b=dict(parameter)) for each in columns]
+        message = value.message
+    if terms:
+        is_undecided = {
+            "class": "CONJUNCTION",
+            "type": "CONJUNCTION_OR",
+            "alias": "",
+            "children": terms,
+        }
+        guarded_comparison = create_expression(
+            GUARDED_COMPARISON_TEMPLATE,
+            a=node | {"alias": ""},
+            b=is_undecided if len(terms) > 1 else terms[0],
+            c=create_expression(quote_text(message)),
+        )
+        replace_node(node, guarded_comparison)
 
 
 def _describe_query(session: Session, text: str) -> pa.Schema:
@@ -134,6 +196,8 @@ def _infer_parameter_fields(session: Session, root: Node) -> Iterator[pa.Field]:
         metadata = None
         if node.get("type") == "LIMIT_MODIFIER":
             operands, types = [node["limit"], node["offset"]], {pa.int64()}
+            names = [each["identifier"] for each in walk_tree(root) if _is_parameter(each)]
+            metadata = ROW_COUNT_METADATA if len(names) == len(set(names)) else None
         elif node.get("class") == "CAST" and _is_parameter(node["child"]):
             cast = node | {"child": session.syntax.create_expression("NULL")}
             (text,) = session.syntax.format_queries([session.syntax.create_select([cast])])

@@ -158,6 +158,11 @@ class JdbcDriverTest {
   @ParameterizedTest
   @ValueSource(strings = {"America/New_York", "Asia/Tokyo"})
   void datesAndTextAreExactOutsideUtc(String zone) {
+    assertThat(runInOtherJvm(DateQuery.class, zone, url))
+        .isEqualTo("2027-01-02, 2027-01-02 03:04:05.678");
+  }
+
+  private static String runInOtherJvm(Class<?> mainClass, String zone, String jdbcUrl) {
     String command =
         """
         '%s/bin/java' -Duser.timezone=%s --add-opens=java.base/java.nio=ALL-UNNAMED \
@@ -167,9 +172,9 @@ class JdbcDriverTest {
                 System.getProperty("java.home"),
                 zone,
                 System.getProperty("java.class.path"),
-                DateQuery.class.getName(),
-                url);
-    assertThat(CLUSTER.runScript(command)).isEqualTo("2027-01-02, 2027-01-02 03:04:05.678");
+                mainClass.getName(),
+                jdbcUrl);
+    return CLUSTER.runScript(command);
   }
 
   /** Runs in a JVM of its own, because the driver keeps the time zone in a static field. */
@@ -250,6 +255,89 @@ class JdbcDriverTest {
     assertThat(
             runQuery("SELECT count(*) FROM depots WHERE id = CAST(? AS DECIMAL(21, 20))", number))
         .isEqualTo(0L);
+  }
+
+  /** An expected failure: see journal/bugs/jdbc-truncates-integer-parameters.md. */
+  @Test
+  void knownIssueBigintCastDropsFraction() throws SQLException {
+    assertThat(runQuery("SELECT CAST(? AS BIGINT)", 2.7)).isEqualTo(2L); // Not 3.
+    reconnect("&bigint-parameters=true");
+    assertThat(runQuery("SELECT count(*) FROM depots WHERE id >= ?", 1.5)).isEqualTo(2L); // Not 1.
+  }
+
+  @Test
+  void fractionalLimitIsRefused() throws SQLException {
+    String query = "SELECT count(*) FROM (FROM range(9) LIMIT ? OFFSET ?)";
+    assertThat(runQuery(query, 2, 0L)).isEqualTo(2L);
+    assertThat(runQuery(query, Long.MAX_VALUE, new BigDecimal("3"))).isEqualTo(6L);
+    assertThatThrownBy(() -> runQuery(query, 2.5, 0)).hasMessageContaining("whole number");
+    assertThatThrownBy(() -> runQuery(query, 2, -0.5)).hasMessageContaining("whole number");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"timestamp", "timestamp[UTC]"})
+  void truncatedTimestampIsRefusedWhereItDecidesTheResult(String type) throws SQLException {
+    CLUSTER.runScript(
+        """
+        nyala table create scans --primary-key id --column=id:int64 '--column=seen:%s'
+        printf 'id,seen\\n1,2027-01-02 03:04:05.678901\\n2,2027-01-02 03:04:06.5\\n3,\\n' > scans.csv
+        nyala table import scans scans.csv
+        """
+            .formatted(type));
+    try {
+      String query = "SELECT count(*) FROM scans WHERE ";
+      Timestamp micros = Timestamp.valueOf("2027-01-02 03:04:05.678901");
+      for (String condition :
+          List.of(
+              "seen = ?",
+              "? < seen",
+              "seen <= ?",
+              "seen NOT IN (?)",
+              "seen = CAST(? AS TIMESTAMP)")) {
+        assertThatThrownBy(() -> runQuery(query + condition, micros), "%s", condition)
+            .hasMessageContaining("timestamp-precision=ms");
+      }
+      Timestamp millis = Timestamp.valueOf("2027-01-02 03:04:06.5");
+      assertThatThrownBy(() -> runQuery(query + "seen BETWEEN ? AND ?", micros, millis))
+          .hasMessageContaining("timestamp-precision=ms");
+      assertThat(runQuery(query + "seen = ?", millis)).isEqualTo(1L);
+      assertThat(runQuery(query + "NOT (seen >= ?)", millis)).isEqualTo(1L);
+      assertThat(runQuery(query + "seen IN (?, ?)", millis, null)).isEqualTo(1L);
+      assertThat(runQuery(query + "seen = CAST(? AS VARCHAR)::TIMESTAMP", micros.toString()))
+          .isEqualTo(1L);
+      reconnect("&jvm-time-zone=UTC&timestamp-precision=ms");
+      assertThat(runQuery(query + "seen > ?", Timestamp.valueOf("2027-01-02 03:04:05.678")))
+          .isEqualTo(2L);
+    } finally {
+      CLUSTER.runScript("nyala table drop --yes scans");
+    }
+  }
+
+  /** An expected failure: the request equals that of a program whose timestamp is the row's. */
+  @Test
+  void knownIssueTruncatedTimestampEqualsWholeMillisecond() throws SQLException {
+    Timestamp micros = Timestamp.valueOf("2027-01-02 03:04:05.678901");
+    assertThat(runQuery("SELECT count(*) FROM depots WHERE seen = ?", micros))
+        .isEqualTo(1L); // Not 0.
+  }
+
+  /** An expected failure: see journal/bugs/jdbc-timestamps-shift-outside-utc.md. */
+  @Test
+  void knownIssueFalseTimeZoneShiftsTimes() {
+    assertThat(runInOtherJvm(TimeQuery.class, "Asia/Tokyo", url + "&jvm-time-zone=UTC"))
+        .startsWith("2027-01-0")
+        .isNotEqualTo("2027-01-02T12:00:00Z");
+  }
+
+  static final class TimeQuery {
+    public static void main(String[] arguments) throws SQLException {
+      try (Connection connection = DriverManager.getConnection(arguments[0]);
+          Statement statement = connection.createStatement()) {
+        ResultSet rows = statement.executeQuery("SELECT TIMESTAMPTZ '2027-01-02 12:00:00Z'");
+        rows.next();
+        System.out.println(rows.getTimestamp(1).toInstant());
+      }
+    }
   }
 
   /** Returns the first value of the result. */
