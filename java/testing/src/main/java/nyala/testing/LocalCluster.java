@@ -56,6 +56,9 @@ public final class LocalCluster implements BeforeAllCallback, AfterAllCallback {
   /** Runs {@code nyala local ACTION} on a tablet server, which leads a third of the tablets. */
   public void controlServer(String action) {
     runScript("nyala local " + action + " tserver-0 --dir cluster");
+    if (action.equals("restart") || action.equals("resume")) {
+      runScript("nyala local start --dir cluster"); // Waits until the next test can create a table.
+    }
   }
 
   /** Starts bash in the cluster's directory, with its NYALA_* variables. */
