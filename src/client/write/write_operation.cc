@@ -192,7 +192,11 @@ WriteResult WriteOperation::MakeUnknownResult(absl::Status status) const {
 void WriteOperation::Finish(Timestamp timestamp) {
   if (!unknown_cause_.ok()) return SetResult(MakeUnknownResult(unknown_cause_));
   if (failed_row_count_ > 0 && !has_applied_rows_) {
-    return FinishWithError(WriteOutcome::kNotApplied, failure_cause_);
+    // The row errors tell the failed rows from those that a tablet has evaluated and rejected.
+    std::ranges::sort(row_errors_, {}, &RowError::index);
+    return SetResult({.outcome = WriteOutcome::kNotApplied,
+                      .status = failure_cause_,
+                      .row_errors = std::move(row_errors_)});
   }
   WriteResult result{.timestamp = timestamp_ != 0 ? timestamp_ : timestamp,
                      .row_errors = std::move(row_errors_),

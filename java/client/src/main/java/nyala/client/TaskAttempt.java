@@ -13,4 +13,15 @@ package nyala.client;
  * @param attemptNumber starts at 0
  */
 public record TaskAttempt(
-    long jobId, long schedulerId, long startTimestamp, long taskIndex, long attemptNumber) {}
+    long jobId, long schedulerId, long startTimestamp, long taskIndex, long attemptNumber) {
+  /**
+   * The job ID that the connectors' jobs without a writer name share. Each is a scheduler of it,
+   * and so fences the earlier ones. See {@link Writer#setFallback}.
+   */
+  public static final long SHARED_JOB_ID = 1;
+
+  /** Returns whether {@code message} is that of a tablet which refuses a superseded attempt. */
+  public static boolean isSupersededMessage(String message) {
+    return message.contains("is superseded: a later attempt of its job");
+  }
+}

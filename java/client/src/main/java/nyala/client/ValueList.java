@@ -15,6 +15,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /** Converts between Java objects and a NyalaList. See docs/java-client.md for the types. */
 final class ValueList {
@@ -93,14 +94,43 @@ final class ValueList {
     long bytesAddress = address + (long) Long.BYTES * wordCount;
     new Pointer(bytesAddress).write(0, bytes.array(), 0, bytes.position());
     for (int index = 0; index < wordCount; index += WORDS_PER_VALUE) {
-      int type = (int) words[index];
-      if (type == STRING || type == BINARY || type == DECIMAL || type == UNREPRESENTABLE) {
+      if (hasBytes(words[index])) {
         words[index + 1] = bytesAddress;
         bytesAddress += words[index + 2];
       }
     }
     new Pointer(address).write(0, words, 0, wordCount);
     return arena.addStruct(address, wordCount / WORDS_PER_VALUE);
+  }
+
+  /** Returns a copy of the selected rows, each of which has {@code columnCount} values. */
+  ValueList selectRows(int columnCount, LongPredicate isSelected) {
+    ValueList selection = new ValueList();
+    int offset = 0;
+    for (int index = 0; index < wordCount; index += WORDS_PER_VALUE) {
+      int byteCount = hasBytes(words[index]) ? (int) words[index + 2] : 0;
+      if (isSelected.test(index / WORDS_PER_VALUE / columnCount)) {
+        selection.addWords(words[index], words[index + 1], words[index + 2]);
+        selection.reserveBytes(byteCount);
+        selection.bytes.put(bytes.array(), offset, byteCount);
+      }
+      offset += byteCount;
+    }
+    return selection;
+  }
+
+  /** Returns a copy without spare capacity. Requires a value. */
+  ValueList copyValues() {
+    ValueList copy = new ValueList();
+    copy.words = Arrays.copyOf(words, wordCount);
+    copy.wordCount = wordCount;
+    copy.bytes = ByteBuffer.allocate(bytes.position()).put(bytes.array(), 0, bytes.position());
+    return copy;
+  }
+
+  private static boolean hasBytes(long typeAndScale) {
+    int type = (int) typeAndScale;
+    return type == STRING || type == BINARY || type == DECIMAL || type == UNREPRESENTABLE;
   }
 
   /** Reads and frees a list that the library has returned. */

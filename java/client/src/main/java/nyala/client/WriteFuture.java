@@ -14,7 +14,8 @@ public final class WriteFuture {
   private final Handle handle;
   private volatile Result result;
 
-  private record Result(long timestamp, List<Long> ignoredRows, NyalaException error) {}
+  private record Result(
+      long timestamp, List<Long> ignoredRows, List<RowError> rowErrors, NyalaException error) {}
 
   WriteFuture(long address) {
     handle = new Handle(address, NativeApi::freeWrite);
@@ -48,6 +49,11 @@ public final class WriteFuture {
     return new WriteResult(get(), result.ignoredRows());
   }
 
+  /** Requires a result. Unlike the exception, it also has the errors if no row was applied. */
+  List<RowError> getRowErrors() {
+    return result.rowErrors();
+  }
+
   long retry(Duration timeout) {
     if (!isDone() || !(result.error() instanceof OutcomeUnknownException)) {
       return get();
@@ -78,10 +84,9 @@ public final class WriteFuture {
     long nativeError = NativeApi.getWriteResult(write, timestamp);
     NyalaException error = nativeError == 0 ? null : NativeApi.convertError(nativeError);
     List<Long> ignoredRows = ValueList.takeValues(NativeApi.listIgnoredRows(write), Long.class);
+    List<RowError> rowErrors = error == null ? List.of() : readRowErrors(write);
     if (error != null && error.getCode() == NyalaException.Code.ROW_ERRORS) {
-      error =
-          new RowErrorsException(
-              error.getMessage(), timestamp[0], readRowErrors(write), ignoredRows);
+      error = new RowErrorsException(error.getMessage(), timestamp[0], rowErrors, ignoredRows);
     }
     if (error != null && error.getCode() == NyalaException.Code.OUTCOME_UNKNOWN) {
       error =
@@ -90,7 +95,7 @@ public final class WriteFuture {
     } else {
       handle.close();
     }
-    result = new Result(timestamp[0], ignoredRows, error);
+    result = new Result(timestamp[0], ignoredRows, rowErrors, error);
     return result;
   }
 

@@ -1,11 +1,14 @@
 package nyala.client;
 
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.arrow.vector.VectorSchemaRoot;
 
 /**
@@ -18,8 +21,19 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 public final class Writer implements AutoCloseable {
   private static final int BATCH_BYTES = 2 << 20;
 
+  private static final int MAX_RETAINED_BYTES = 32 << 20;
+
+  /** {@code rows} is null unless a fallback may have to write them. */
   private record PendingWrite(
-      WriteFuture future, Map<Long, Runnable> callbacksByRowIndex, boolean isAtomic) {}
+      WriteFuture future, Map<Long, Runnable> callbacksByRowIndex, boolean isAtomic, Rows rows) {
+    PendingWrite(WriteFuture future, boolean isAtomic) {
+      this(future, Map.of(), isAtomic, null);
+    }
+  }
+
+  private record Rows(Operation operation, List<String> columns, ValueList values) {}
+
+  private record RefusedWrite(Rows rows, Map<Long, Runnable> callbacksByRowIndex, String message) {}
 
   private final Table table;
   private final Handle handle;
@@ -30,6 +44,10 @@ public final class Writer implements AutoCloseable {
   private List<String> bufferedColumns;
   private Map<Long, Runnable> bufferedCallbacks = new HashMap<>();
   private long bufferedRowCount;
+  private final Queue<RefusedWrite> refusedWrites = new ArrayDeque<>();
+  private Supplier<Optional<Writer>> fallbackSupplier;
+  private Writer fallback;
+  private long retainedByteCount;
 
   Writer(Table table, Handle handle, Predicate<RowError> isTolerated) {
     this.table = table;
@@ -37,11 +55,25 @@ public final class Writer implements AutoCloseable {
     this.isTolerated = isTolerated;
   }
 
+  /**
+   * For connectors, before the first write. If a tablet refuses rows of {@link #writeRow} as
+   * superseded, they are written in order to the writer from {@code fallbackSupplier}, which is
+   * called after each such refusal and always gives the same writer. If it gives none, the refusal
+   * is thrown.
+   *
+   * <p>Thus a job with {@link TaskAttempt#SHARED_JOB_ID} continues under its own ID for as long as
+   * its scheduler confirms that it runs. A tablet that has refused one write refuses all later
+   * ones, so each key keeps its order.
+   */
+  public void setFallback(Supplier<Optional<Writer>> fallbackSupplier) {
+    this.fallbackSupplier = fallbackSupplier;
+  }
+
   /** Starts to write a batch. Takes its buffers without a copy, and leaves {@code rows} empty. */
   public WriteFuture writeBatch(Operation operation, VectorSchemaRoot rows) {
     sendBufferedRows();
     WriteFuture write = table.startBatchWrite(handle, operation, rows);
-    pendingWrites.add(new PendingWrite(write, Map.of(), false));
+    pendingWrites.add(new PendingWrite(write, false));
     rows.clear();
     return write;
   }
@@ -50,7 +82,7 @@ public final class Writer implements AutoCloseable {
   public WriteFuture write(RowOperation operation) {
     sendBufferedRows();
     WriteFuture write = table.startWrite(handle, operation);
-    pendingWrites.add(new PendingWrite(write, Map.of(), false));
+    pendingWrites.add(new PendingWrite(write, false));
     return write;
   }
 
@@ -58,7 +90,7 @@ public final class Writer implements AutoCloseable {
   public WriteFuture writeAtomically(List<RowOperation> operations) {
     sendBufferedRows();
     WriteFuture write = table.startAtomicWrite(handle, operations);
-    pendingWrites.add(new PendingWrite(write, Map.of(), true));
+    pendingWrites.add(new PendingWrite(write, true));
     return write;
   }
 
@@ -89,9 +121,11 @@ public final class Writer implements AutoCloseable {
 
   /** Starts to write the buffered rows, without waiting for them. */
   public void sendBufferedRows() {
-    while (!pendingWrites.isEmpty() && pendingWrites.element().future().isDone()) {
+    while (!pendingWrites.isEmpty()
+        && (retainedByteCount > MAX_RETAINED_BYTES || pendingWrites.element().future().isDone())) {
       finishOldestWrite();
     }
+    resendRefusedWrites();
     startBufferedWrite();
   }
 
@@ -116,6 +150,10 @@ public final class Writer implements AutoCloseable {
     if (firstError != null) {
       throw firstError;
     }
+    resendRefusedWrites();
+    if (fallback != null) {
+      fallback.flush();
+    }
   }
 
   /** Calls {@link #flush}. To abandon the writes instead, close the client. */
@@ -130,7 +168,12 @@ public final class Writer implements AutoCloseable {
     if (bufferedValues.getByteCount() > 0) {
       WriteFuture write =
           table.startValueWrite(handle, bufferedOperation, bufferedColumns, bufferedValues);
-      pendingWrites.add(new PendingWrite(write, bufferedCallbacks, false));
+      Rows rows = null;
+      if (fallbackSupplier != null) {
+        rows = new Rows(bufferedOperation, bufferedColumns, bufferedValues.copyValues());
+        retainedByteCount += rows.values().getByteCount();
+      }
+      pendingWrites.add(new PendingWrite(write, bufferedCallbacks, false, rows));
       bufferedValues.clear();
       bufferedCallbacks = new HashMap<>();
       bufferedRowCount = 0;
@@ -138,31 +181,100 @@ public final class Writer implements AutoCloseable {
   }
 
   private void finishOldestWrite() {
-    WriteFuture write = pendingWrites.element().future();
+    PendingWrite write = pendingWrites.element();
     try {
-      write.get();
+      write.future().get();
     } catch (RowErrorsException exception) {
-      Map<Long, Runnable> callbacks = pendingWrites.element().callbacksByRowIndex();
-      exception.getErrors().forEach(error -> callbacks.getOrDefault(error.index(), () -> {}).run());
-      boolean isAtomic = pendingWrites.element().isAtomic();
-      List<RowError> errors =
-          exception.getErrors().stream()
-              .filter(
-                  error ->
-                      error.code() == RowError.Code.NOT_WRITTEN
-                          ? !isAtomic
-                          : !isTolerated.test(error))
-              .toList();
-      if (!errors.isEmpty()) {
-        String message =
-            errors.size() + " rows were rejected; the first: " + errors.get(0).message();
-        throw new RowErrorsException(
-            message, exception.getTimestamp(), errors, exception.getIgnoredRows());
+      checkRowErrors(write, exception.getTimestamp(), exception.getIgnoredRows());
+    } catch (OutcomeUnknownException exception) {
+      throw exception;
+    } catch (NyalaException exception) {
+      if (write.rows() == null
+          || write.future().getRowErrors().stream().noneMatch(Writer::isSuperseded)) {
+        throw exception;
       }
+      checkRowErrors(write, /* timestamp= */ 0, List.of());
     } finally {
-      if (write.isDone()) {
+      if (write.future().isDone()) {
         pendingWrites.remove();
+        retainedByteCount -= write.rows() == null ? 0 : write.rows().values().getByteCount();
       }
+    }
+  }
+
+  private void checkRowErrors(PendingWrite write, long timestamp, List<Long> ignoredRows) {
+    List<RowError> rowErrors = write.future().getRowErrors();
+    if (write.rows() != null) {
+      queueRefusedRows(write, rowErrors.stream().filter(Writer::isSuperseded).toList());
+      rowErrors = rowErrors.stream().filter(error -> !isSuperseded(error)).toList();
+    }
+    Map<Long, Runnable> callbacks = write.callbacksByRowIndex();
+    rowErrors.forEach(error -> callbacks.getOrDefault(error.index(), () -> {}).run());
+    List<RowError> errors =
+        rowErrors.stream()
+            .filter(
+                error ->
+                    error.code() == RowError.Code.NOT_WRITTEN
+                        ? !write.isAtomic()
+                        : !isTolerated.test(error))
+            .toList();
+    if (!errors.isEmpty()) {
+      String message = errors.size() + " rows were rejected; the first: " + errors.get(0).message();
+      throw new RowErrorsException(message, timestamp, errors, ignoredRows);
+    }
+  }
+
+  private static boolean isSuperseded(RowError error) {
+    return error.code() == RowError.Code.NOT_WRITTEN
+        && TaskAttempt.isSupersededMessage(error.message());
+  }
+
+  /** {@code errors} are sorted by index. */
+  private void queueRefusedRows(PendingWrite write, List<RowError> errors) {
+    if (errors.isEmpty()) {
+      return;
+    }
+    BitSet indexes = new BitSet();
+    Map<Long, Runnable> callbacks = new HashMap<>();
+    for (int newIndex = 0; newIndex < errors.size(); newIndex++) {
+      long index = errors.get(newIndex).index();
+      indexes.set((int) index);
+      Runnable callback = write.callbacksByRowIndex().get(index);
+      if (callback != null) {
+        callbacks.put((long) newIndex, callback);
+      }
+    }
+    Rows rows = write.rows();
+    ValueList values =
+        rows.values().selectRows(rows.columns().size(), index -> indexes.get((int) index));
+    refusedWrites.add(
+        new RefusedWrite(
+            new Rows(rows.operation(), rows.columns(), values),
+            callbacks,
+            errors.get(0).message()));
+  }
+
+  private void resendRefusedWrites() {
+    if (!refusedWrites.isEmpty()) {
+      String message = refusedWrites.element().message();
+      fallback =
+          fallbackSupplier
+              .get()
+              .orElseThrow(() -> new NyalaException(NyalaException.Code.INVALID_ARGUMENT, message));
+    }
+    if (fallback == null) {
+      return;
+    }
+    fallback.sendBufferedRows();
+    while (!refusedWrites.isEmpty()) {
+      RefusedWrite refusedWrite = refusedWrites.element();
+      Rows rows = refusedWrite.rows();
+      WriteFuture write =
+          fallback.table.startValueWrite(
+              fallback.handle, rows.operation(), rows.columns(), rows.values());
+      fallback.pendingWrites.add(
+          new PendingWrite(write, refusedWrite.callbacksByRowIndex(), false, null));
+      refusedWrites.remove();
     }
   }
 }

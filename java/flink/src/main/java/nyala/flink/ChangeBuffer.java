@@ -17,6 +17,8 @@ final class ChangeBuffer {
   private static final int MAX_KEYS_PER_BATCH = 20_000;
   // A key's rows are validated only beyond this number, because each validation is a native call.
   private static final int MAX_UNVALIDATED_ROWS = 8;
+  // Limits how long a row stays whose key is retracted anew before every checkpoint.
+  private static final int MAX_POSTPONEMENT_COUNT = 3;
   // Estimates of the heap that the objects occupy.
   private static final int BYTES_PER_KEY = 160;
   private static final int BYTES_PER_VALUE = 32;
@@ -42,6 +44,7 @@ final class ChangeBuffer {
     KeyChanges changes =
         changesByKey.computeIfAbsent(layout.extractKey(row), key -> new KeyChanges());
     byteCount += changesByKey.size() > keyCount ? BYTES_PER_KEY : 0;
+    changes.isPostponed = false;
     if (!RetractionMode.isRetraction(kind)) {
       // A skipped row must leave its predecessor.
       if (!skipsRejectedRows
@@ -59,6 +62,32 @@ final class ChangeBuffer {
       changes.retraction = row;
       changes.retractionKind = kind;
     }
+  }
+
+  /**
+   * Marks each UPDATE_BEFORE without a new row that has arrived since the last call as postponed,
+   * and returns those changes. With {@code isFinal}, it marks none.
+   */
+  List<KeyChanges> postponeRetractions(boolean isFinal) {
+    List<KeyChanges> postponedKeys = new ArrayList<>();
+    for (KeyChanges changes : changesByKey.values()) {
+      changes.isPostponed =
+          !isFinal
+              && !changes.isPostponed
+              && changes.retractionKind == RowKind.UPDATE_BEFORE
+              && changes.rows.isEmpty()
+              && changes.postponementCount++ < MAX_POSTPONEMENT_COUNT;
+      if (changes.isPostponed) {
+        postponedKeys.add(changes);
+      }
+    }
+    return postponedKeys;
+  }
+
+  /** Adds a result of {@link #postponeRetractions} again, after the buffer was drained. */
+  void restoreRetraction(KeyChanges changes) {
+    changesByKey.put(layout.extractKey(changes.retraction), changes);
+    byteCount += BYTES_PER_KEY + estimateBytes(changes.retraction);
   }
 
   /** Returns the key of one buffered change. Requires a change. */
@@ -99,6 +128,7 @@ final class ChangeBuffer {
     long rowBytes = (row.length + 1L) * BYTES_PER_VALUE;
     for (Object value : row) {
       rowBytes += value instanceof byte[] bytes ? bytes.length : 0;
+      rowBytes += value instanceof String text ? text.length() : 0;
     }
     return rowBytes;
   }

@@ -1,10 +1,8 @@
 package nyala.flink;
 
-import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.flink.configuration.ReadableConfig;
-import org.apache.flink.configuration.RestartStrategyOptions;
 import org.apache.flink.configuration.StateRecoveryOptions;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.DataStreamSink;
@@ -25,8 +23,6 @@ import org.apache.flink.types.RowKind;
 record ChangelogSinkProvider(
     NyalaSink<RowData> sink, ReadableConfig options, Set<Integer> keyIndexes, boolean isBatch)
     implements DataStreamSinkProvider {
-  private static final Set<String> NO_RESTART_STRATEGIES = Set.of("disable", "none", "off");
-
   @Override
   public DataStreamSink<?> consumeDataStream(ProviderContext context, DataStream<RowData> input) {
     PlannerInternals.InputPlan plan = PlannerInternals.analyzeInput(context, keyIndexes);
@@ -40,14 +36,19 @@ record ChangelogSinkProvider(
     boolean hasCheckpoints = !isBatch && job.getCheckpointConfig().isCheckpointingEnabled();
     Optional<Boolean> deferOption = options.getOptional(NyalaTableFactory.DEFER_UNTIL_CHECKPOINT);
     boolean isDeferred =
-        deferOption.orElse(hasCheckpoints || hasRestartStrategy(job) || plan.canRemoveKeys());
+        deferOption.orElse(
+            hasCheckpoints || DeferredSink.hasRestartStrategy(job) || plan.canRemoveKeys());
+    sink.postponesUpdateBefore =
+        hasCheckpoints
+            && (plan.mayDelayUpdateAfter()
+                || job.getCheckpointConfig().isUnalignedCheckpointsEnabled());
     sink.refusesReplay = !isDeferred && deferOption.isEmpty();
 
     int parallelism = getParallelism().orElse(input.getParallelism());
     boolean isParallelismFixed = getParallelism().isPresent();
     DataStreamSink<RowData> operator;
     if (!isDeferred) {
-      operator = input.sinkTo(sink);
+      operator = input.sinkTo(sink.createUndeferredSink());
     } else if (plan.mode().containsOnly(RowKind.INSERT)) {
       // Flink derives an operator's ID from the number of operators that are chained to it. This
       // one replaces the undeferred sink in the chain, so the savepoints of such a job still apply.
@@ -85,13 +86,6 @@ record ChangelogSinkProvider(
               + "' without UPDATE_BEFORE, so rows that leave the query's result would stay; compile"
               + " the plan again, or set 'sink.retraction-mode'='ignore-update-before'");
     }
-  }
-
-  private static boolean hasRestartStrategy(StreamExecutionEnvironment job) {
-    return job.getConfiguration()
-        .getOptional(RestartStrategyOptions.RESTART_STRATEGY)
-        .filter(name -> !NO_RESTART_STRATEGIES.contains(name.toLowerCase(Locale.ROOT)))
-        .isPresent();
   }
 
   private static boolean isRestored(StreamExecutionEnvironment job) {

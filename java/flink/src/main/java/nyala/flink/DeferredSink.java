@@ -1,9 +1,9 @@
 package nyala.flink;
 
 import java.io.IOException;
-import java.util.Collection;
+import java.util.Locale;
+import java.util.Set;
 import org.apache.flink.api.common.typeinfo.Types;
-import org.apache.flink.api.connector.sink2.Committer;
 import org.apache.flink.api.connector.sink2.CommitterInitContext;
 import org.apache.flink.api.connector.sink2.Sink;
 import org.apache.flink.api.connector.sink2.SinkWriter;
@@ -12,6 +12,7 @@ import org.apache.flink.api.connector.sink2.WriterInitContext;
 import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.configuration.CheckpointingOptions;
+import org.apache.flink.configuration.RestartStrategyOptions;
 import org.apache.flink.core.execution.CheckpointingMode;
 import org.apache.flink.core.io.SimpleVersionedSerializer;
 import org.apache.flink.runtime.execution.SuppressRestartsException;
@@ -22,7 +23,6 @@ import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.source.legacy.InputFormatSourceFunction;
 import org.apache.flink.streaming.api.transformations.LegacySourceTransformation;
 import org.apache.flink.streaming.api.transformations.WithBoundedness;
-import org.apache.flink.util.InstantiationUtil;
 
 /**
  * Stores a changelog in each checkpoint, and writes it once that checkpoint has completed.
@@ -34,6 +34,7 @@ import org.apache.flink.util.InstantiationUtil;
 final class DeferredSink<T>
     implements Sink<T>, SupportsCommitter<byte[]>, SupportsPreWriteTopology<T> {
   private static final long serialVersionUID = 1;
+  private static final Set<String> NO_RESTART_STRATEGIES = Set.of("disable", "none", "off");
 
   private final NyalaSink<T> sink;
   private final boolean alwaysShuffles;
@@ -52,6 +53,20 @@ final class DeferredSink<T>
   /** Flink calls this with the job's final configuration. */
   @Override
   public DataStream<T> addPreWriteTopology(DataStream<T> input) {
+    checkJobSettings(input);
+    sink.submission = JobSubmission.recordSubmission(sink, input.getExecutionEnvironment());
+    return input.getParallelism() == 1 && !alwaysShuffles ? input : partitionByKey(input);
+  }
+
+  static boolean hasRestartStrategy(StreamExecutionEnvironment job) {
+    return job.getConfiguration()
+        .getOptional(RestartStrategyOptions.RESTART_STRATEGY)
+        .filter(name -> !NO_RESTART_STRATEGIES.contains(name.toLowerCase(Locale.ROOT)))
+        .isPresent();
+  }
+
+  /** Throws unless Flink commits exactly the changes that no restart of the job can revoke. */
+  void checkJobSettings(DataStream<T> input) {
     StreamExecutionEnvironment job = input.getExecutionEnvironment();
     CheckpointConfig checkpoints = job.getCheckpointConfig();
     hasCheckpoints = checkpoints.isCheckpointingEnabled();
@@ -69,8 +84,6 @@ final class DeferredSink<T>
               .noneMatch(DeferredSink::isUnboundedSource),
           "execution.checkpointing.interval");
     }
-    sink.submission = JobSubmission.recordSubmission(sink, job);
-    return input.getParallelism() == 1 && !alwaysShuffles ? input : partitionByKey(input);
   }
 
   /**
@@ -94,7 +107,7 @@ final class DeferredSink<T>
    * has committed a restored change of the same key. So such a restore needs a single subtask.
    */
   @Override
-  public Committer<byte[]> createCommitter(CommitterInitContext context) {
+  public BatchCommitter createCommitter(CommitterInitContext context) {
     if (!hasCheckpoints
         && context.getRestoredCheckpointId().isPresent()
         && context.getTaskInfo().getNumberOfParallelSubtasks() > 1) {
@@ -102,7 +115,10 @@ final class DeferredSink<T>
           new IllegalStateException(
               "a restored job without checkpoints could reorder its writes to table '"
                   + sink.tableName
-                  + "'; set execution.checkpointing.interval, or 'sink.parallelism'='1'"));
+                  + "'; set execution.checkpointing.interval, or "
+                  + (sink.isChangelog()
+                      ? "'sink.parallelism'='1'"
+                      : "the sink's parallelism to 1")));
     }
     return new BatchCommitter(new TableConnection(sink, context, context.metricGroup()));
   }
@@ -115,11 +131,12 @@ final class DeferredSink<T>
   private void requireSetting(boolean isSatisfied, String setting) {
     if (!isSatisfied) {
       throw new IllegalArgumentException(
-          "a replay of the query may emit other rows, so table '"
+          "a replay of the job may emit other rows, so table '"
               + sink.tableName
               + "' is written when a checkpoint completes; set "
               + setting
-              + ", or 'sink.defer-until-checkpoint'='false' if every replay emits the same keys");
+              + ", or "
+              + sink.describeUndeferredOption());
     }
   }
 
@@ -133,32 +150,7 @@ final class DeferredSink<T>
         && source.getBoundedness() != Boundedness.BOUNDED;
   }
 
-  /**
-   * Flink commits restored batches before their subtask joins another checkpoint. So they precede
-   * all newer changes of their keys, even if a rescaling has moved those to another subtask.
-   */
-  private record BatchCommitter(TableConnection connection) implements Committer<byte[]> {
-    @Override
-    public void commit(Collection<CommitRequest<byte[]>> requests) throws IOException {
-      ClassLoader loader = ChangeBatch.class.getClassLoader();
-      for (CommitRequest<byte[]> request : requests) {
-        try {
-          connection.writeBatch(
-              InstantiationUtil.deserializeObject(request.getCommittable(), loader));
-        } catch (ClassNotFoundException error) {
-          throw new IOException("the checkpoint is from an incompatible Nyala sink", error);
-        }
-      }
-      connection.flushRows();
-    }
-
-    @Override
-    public void close() {
-      connection.close();
-    }
-  }
-
-  private static final class BytesSerializer implements SimpleVersionedSerializer<byte[]> {
+  static final class BytesSerializer implements SimpleVersionedSerializer<byte[]> {
     @Override
     public int getVersion() {
       return 1;

@@ -1,7 +1,9 @@
 package nyala.flink;
 
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +29,7 @@ final class DeferredSinkWriter<T> implements CommittingSinkWriter<T, byte[]> {
   private final RowLayout layout;
   private final ChangeBuffer changes;
   private long reservedByteCount;
+  private boolean hasInputEnded;
 
   DeferredSinkWriter(NyalaSink<T> sink) {
     this.sink = sink;
@@ -43,23 +46,29 @@ final class DeferredSinkWriter<T> implements CommittingSinkWriter<T, byte[]> {
 
   @Override
   public void write(T record, Context context) {
-    RowKind kind = sink.rowKindGetter.apply(record);
+    RowKind kind = sink.getRowKind(record);
     if (!sink.acceptChange(kind, layout)) {
       return;
     }
-    changes.addChange(kind, sink.extractRow(record));
+    Object[] row = sink.extractRow(record);
+    if (!sink.isChangelog()) {
+      Arrays.setAll(row, index -> copyValue(row[index]));
+    }
+    changes.addChange(kind, row);
     if (updateReservation(changes.getByteCount()) > Runtime.getRuntime().maxMemory() / 3) {
       throw new IllegalStateException(
           "the changes that wait for a checkpoint, among them those of table '"
               + sink.tableName
               + "', exceed a third of the task manager's heap; enlarge the heap, set a shorter"
-              + " execution.checkpointing.interval, or set 'sink.defer-until-checkpoint'='false'"
-              + " if every replay emits the same keys");
+              + " execution.checkpointing.interval, or "
+              + sink.describeUndeferredOption());
     }
   }
 
   @Override
-  public void flush(boolean endOfInput) {}
+  public void flush(boolean endOfInput) {
+    hasInputEnded = endOfInput;
+  }
 
   @Override
   public Collection<byte[]> prepareCommit() throws IOException, InterruptedException {
@@ -68,6 +77,8 @@ final class DeferredSinkWriter<T> implements CommittingSinkWriter<T, byte[]> {
     }
     RowLayout currentLayout = readCurrentLayout();
     List<byte[]> committables = new ArrayList<>();
+    final List<KeyChanges> postponedKeys =
+        changes.postponeRetractions(hasInputEnded || !sink.postponesUpdateBefore);
     changes.drainBatches(
         FunctionUtils.uncheckedConsumer(
             batch -> {
@@ -75,7 +86,8 @@ final class DeferredSinkWriter<T> implements CommittingSinkWriter<T, byte[]> {
               committables.add(
                   InstantiationUtil.serializeObject(new ChangeBatch(currentLayout, batch.keys())));
             }));
-    updateReservation(0);
+    postponedKeys.forEach(changes::restoreRetraction);
+    updateReservation(changes.getByteCount());
     return committables;
   }
 
@@ -111,16 +123,36 @@ final class DeferredSinkWriter<T> implements CommittingSinkWriter<T, byte[]> {
    * In a completed checkpoint, an invalid row would fail every restore, also of a corrected job.
    */
   private void checkValues(ChangeBatch batch) {
-    if (sink.skipsRejectedRows) {
-      return;
+    if (sink.skipsRejectedRows && sink.isChangelog()) {
+      return; // Only a DataStream can have a value of an unsupported class, which is never skipped.
     }
     List<Object[]> rows = batch.keys().stream().flatMap(key -> key.rows.stream()).toList();
     Optional<String> problem =
         rows.isEmpty() ? Optional.empty() : table.findInvalidValue(layout.columns(), rows);
-    if (problem.isPresent()) {
+    if (problem.isEmpty() && !sink.isChangelog()) {
+      List<Object[]> deletes =
+          batch.keys().stream()
+              .filter(key -> key.retraction != null)
+              .map(key -> layout.getDeleteValues(key.retraction))
+              .toList();
+      problem =
+          deletes.isEmpty() ? problem : table.findInvalidValue(layout.getDeleteColumns(), deletes);
+    }
+    if (problem.isPresent() && !sink.skipsRejectedRows) {
       throw new IllegalArgumentException(
           "table '" + sink.tableName + "' rejects a row: " + problem.get());
     }
+  }
+
+  /** The result is unaffected by a reuse of the record, and equal for equal column values. */
+  private static Object copyValue(Object value) {
+    if (value instanceof Integer || value instanceof Short || value instanceof Byte) {
+      return ((Number) value).longValue();
+    }
+    if (value instanceof BigDecimal number) {
+      return number.stripTrailingZeros();
+    }
+    return value instanceof byte[] bytes ? bytes.clone() : value;
   }
 
   /** Sets this subtask's share of the heap, and returns the sum of all shares. */

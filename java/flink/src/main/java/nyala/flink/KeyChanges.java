@@ -18,6 +18,12 @@ final class KeyChanges implements Serializable {
 
   RowKind retractionKind;
 
+  /** Whether the retraction waits for another checkpoint, in case its new row follows. */
+  boolean isPostponed;
+
+  /** The number of consecutive checkpoints that have postponed a retraction of this key. */
+  transient int postponementCount;
+
   /** Returns a copy whose rows have only the values at {@code indexes}. */
   KeyChanges selectValues(List<Integer> indexes) {
     KeyChanges copy = new KeyChanges();

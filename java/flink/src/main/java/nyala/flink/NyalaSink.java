@@ -1,24 +1,33 @@
 package nyala.flink;
 
+import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import nyala.client.ClientOptions;
+import org.apache.flink.api.connector.sink2.Committer;
+import org.apache.flink.api.connector.sink2.CommitterInitContext;
 import org.apache.flink.api.connector.sink2.Sink;
 import org.apache.flink.api.connector.sink2.SinkWriter;
+import org.apache.flink.api.connector.sink2.SupportsCommitter;
 import org.apache.flink.api.connector.sink2.WriterInitContext;
+import org.apache.flink.core.io.SimpleVersionedSerializer;
 import org.apache.flink.runtime.execution.SuppressRestartsException;
 import org.apache.flink.streaming.api.connector.sink2.SupportsPreWriteTopology;
 import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.types.RowKind;
 import org.apache.flink.util.function.SerializableFunction;
 
 /**
- * Writes one row per record. A checkpoint completes only when all earlier rows are durable, and a
- * restarted job writes the later ones again. See docs/flink.md.
+ * Writes one row per record. In a job that can restart, it does so when the record's checkpoint has
+ * completed, because a replay may emit other rows. See docs/flink.md.
  */
-public final class NyalaSink<T> implements Sink<T>, SupportsPreWriteTopology<T> {
+public final class NyalaSink<T>
+    implements Sink<T>, SupportsCommitter<byte[]>, SupportsPreWriteTopology<T> {
   private static final long serialVersionUID = 1;
 
   final ClientOptions clientOptions;
@@ -38,7 +47,11 @@ public final class NyalaSink<T> implements Sink<T>, SupportsPreWriteTopology<T> 
   Duration maxBufferDelay = Duration.ofMillis(100);
   boolean skipsRejectedRows;
   String writerName;
+  boolean fencesOtherJobs = true;
   JobSubmission submission; // May be null.
+  // Whether a checkpoint can separate an UPDATE_BEFORE from its UPDATE_AFTER.
+  boolean postponesUpdateBefore;
+  private DeferredSink<T> deferredSink; // Null unless Flink runs this sink itself, and defers it.
 
   /** The table must exist when the job starts. */
   public NyalaSink(ClientOptions clientOptions, String tableName) {
@@ -73,25 +86,90 @@ public final class NyalaSink<T> implements Sink<T>, SupportsPreWriteTopology<T> 
   }
 
   /**
-   * Fences the earlier jobs whose sinks have this name, so that their late writes cannot overwrite
-   * this job's. Jobs that run at the same time need different names. The process that submits the
-   * job must be able to read the table.
+   * Fences the earlier jobs whose sinks have this name, even if they still run. Without a name, the
+   * job fences only those without a name that have ended. With the empty name it fences none, and
+   * the process that submits it need not be able to read the table.
    */
   public NyalaSink<T> setWriterName(String name) {
-    writerName = name;
+    fencesOtherJobs = name == null || !name.isEmpty();
+    writerName = fencesOtherJobs ? name : null;
     return this;
+  }
+
+  /**
+   * Returns a sink that writes each row within the maximum buffer delay, and has the operators of
+   * release 0.5.0. That is correct if every replay writes or deletes the same keys.
+   */
+  public Sink<T> createUndeferredSink() {
+    return new UndeferredSink<>(this);
   }
 
   /** Flink calls this when the job is submitted. */
   @Override
   public DataStream<T> addPreWriteTopology(DataStream<T> input) {
-    submission = JobSubmission.recordSubmission(this, input.getExecutionEnvironment());
+    StreamExecutionEnvironment job = input.getExecutionEnvironment();
+    boolean isDeferred =
+        job.getCheckpointConfig().isCheckpointingEnabled() || DeferredSink.hasRestartStrategy(job);
+    refusesReplay = !isDeferred;
+    deferredSink = isDeferred ? new DeferredSink<>(this) : null;
+    if (isDeferred) {
+      deferredSink.checkJobSettings(input);
+    }
+    submission = JobSubmission.recordSubmission(this, job);
     return input;
   }
 
   @Override
   public SinkWriter<T> createWriter(WriterInitContext context) {
-    return new NyalaSinkWriter<>(this, context);
+    return deferredSink == null
+        ? new NyalaSinkWriter<>(this, context)
+        : deferredSink.createWriter(context);
+  }
+
+  @Override
+  public Committer<byte[]> createCommitter(CommitterInitContext context) {
+    return deferredSink == null
+        ? new RestoreCommitter(() -> new DeferredSink<>(this).createCommitter(context))
+        : deferredSink.createCommitter(context);
+  }
+
+  @Override
+  public SimpleVersionedSerializer<byte[]> getCommittableSerializer() {
+    return new DeferredSink.BytesSerializer();
+  }
+
+  /** An undeferred sink has only the committables in the savepoint of a deferred one. */
+  private record RestoreCommitter(Supplier<BatchCommitter> createCommitter)
+      implements Committer<byte[]> {
+    @Override
+    public void commit(Collection<CommitRequest<byte[]>> requests) throws IOException {
+      if (!requests.isEmpty()) {
+        try (BatchCommitter committer = createCommitter.get()) {
+          committer.commit(requests);
+        }
+      }
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  /** Whether the records are the changes of a SQL query, instead of those of a DataStream. */
+  boolean isChangelog() {
+    return rowKindGetter != null;
+  }
+
+  RowKind getRowKind(T record) {
+    if (isChangelog()) {
+      return rowKindGetter.apply(record);
+    }
+    return deletePredicate.apply(record) ? RowKind.DELETE : RowKind.INSERT;
+  }
+
+  /** Returns the end of an error message about deferred writes. */
+  String describeUndeferredOption() {
+    return (isChangelog() ? "'sink.defer-until-checkpoint'='false'" : "use createUndeferredSink()")
+        + " if every replay emits the same keys";
   }
 
   /** Whether a delete must not be sent if it can lose data, because it may be half of an update. */

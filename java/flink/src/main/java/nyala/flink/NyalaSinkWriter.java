@@ -1,14 +1,16 @@
 package nyala.flink;
 
+import java.util.Collection;
+import java.util.List;
 import nyala.client.Operation;
 import org.apache.flink.api.common.operators.ProcessingTimeService;
-import org.apache.flink.api.connector.sink2.SinkWriter;
+import org.apache.flink.api.connector.sink2.CommittingSinkWriter;
 import org.apache.flink.api.connector.sink2.WriterInitContext;
 import org.apache.flink.runtime.execution.SuppressRestartsException;
 import org.apache.flink.types.RowKind;
 
 /** One subtask of a {@link NyalaSink}. Has no state of its own at a checkpoint. */
-final class NyalaSinkWriter<T> implements SinkWriter<T> {
+final class NyalaSinkWriter<T> implements CommittingSinkWriter<T, byte[]> {
   private static final long MAX_CHANGE_BUFFER_BYTES = 8 << 20;
 
   private final NyalaSink<T> sink;
@@ -27,8 +29,8 @@ final class NyalaSinkWriter<T> implements SinkWriter<T> {
               "the job was submitted without checkpoints or a restart strategy, so table '"
                   + sink.tableName
                   + "' may have rows of the failed attempt; set execution.checkpointing.interval,"
-                  + " or 'sink.defer-until-checkpoint'='false' if every replay emits the same"
-                  + " keys"));
+                  + " or "
+                  + sink.describeUndeferredOption()));
     }
     this.sink = sink;
     connection = new TableConnection(sink, context, context.metricGroup());
@@ -41,7 +43,7 @@ final class NyalaSinkWriter<T> implements SinkWriter<T> {
   public void write(T record, Context context) {
     checkTimerFailure();
     Object[] row = sink.extractRow(record);
-    if (sink.rowKindGetter != null) {
+    if (sink.isChangelog()) {
       writeChange(sink.rowKindGetter.apply(record), row);
     } else {
       boolean isDelete = sink.deletePredicate.apply(record);
@@ -59,6 +61,11 @@ final class NyalaSinkWriter<T> implements SinkWriter<T> {
     checkTimerFailure();
     changes.drainBatches(connection::writeBatch);
     connection.flushRows();
+  }
+
+  @Override
+  public Collection<byte[]> prepareCommit() {
+    return List.of();
   }
 
   @Override

@@ -41,21 +41,25 @@ final class PlannerInternals {
    * @param updatesKeepKeys whether an UPDATE_AFTER of the same key follows each UPDATE_BEFORE
    * @param canRemoveKeys whether a key can leave the query's result
    * @param hasDerivedDeletes whether a DELETE can be half of an update of a source's row
+   * @param mayDelayUpdateAfter whether an aligned checkpoint can separate the records of an update
    */
   record InputPlan(
       ChangelogMode mode,
       boolean updatesKeepKeys,
       boolean canRemoveKeys,
-      boolean hasDerivedDeletes) {}
+      boolean hasDerivedDeletes,
+      boolean mayDelayUpdateAfter) {}
 
   private PlannerInternals() {}
 
   /** Whether the caller is the step that decides if the sink's input keeps UPDATE_BEFORE. */
   static boolean isInferringRequiredTraits() {
+    return isCalledBy("inferSinkRequiredTraits");
+  }
+
+  static boolean isCalledBy(String methodName) {
     return StackWalker.getInstance()
-        .walk(
-            frames ->
-                frames.anyMatch(frame -> frame.getMethodName().equals("inferSinkRequiredTraits")));
+        .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals(methodName)));
   }
 
   /**
@@ -68,7 +72,7 @@ final class PlannerInternals {
       ChangelogMode mode = (ChangelogMode) readField(sinkNode, "inputChangelogMode");
       if (mode.containsOnly(RowKind.INSERT)) {
         // ON CONFLICT DO NOTHING and DO ERROR emit no retraction for such an input either.
-        return new InputPlan(mode, true, false, false);
+        return new InputPlan(mode, true, false, false, false);
       }
       boolean isMaterialized = (Boolean) readField(sinkNode, "upsertMaterialize");
       int[] upsertKey = (int[]) readField(sinkNode, "inputUpsertKey");
@@ -85,9 +89,10 @@ final class PlannerInternals {
           mode,
           updatesKeepKeys,
           hasDeletes || !updatesKeepKeys,
-          isMaterialized || !isCopyOfSource(getFirstInput(sinkNode)));
+          isMaterialized || !isCopyOfSource(getFirstInput(sinkNode)),
+          !isMaterialized && mayDelayUpdateAfter(getFirstInput(sinkNode)));
     } catch (ReflectiveOperationException unknownPlanner) {
-      return new InputPlan(ChangelogMode.all(), false, true, true);
+      return new InputPlan(ChangelogMode.all(), false, true, true, true);
     }
   }
 
@@ -131,6 +136,16 @@ final class PlannerInternals {
     return COPYING_NODES.contains(getNodeName(node)) && (input == null || isCopyOfSource(input));
   }
 
+  /** An operator of KEYED_UPDATE_NODES emits both records of an update in one call. */
+  private static boolean mayDelayUpdateAfter(Object node) throws ReflectiveOperationException {
+    String name = getNodeName(node);
+    if (KEYED_UPDATE_NODES.contains(name)) {
+      return false;
+    }
+    Object input = getFirstInput(node);
+    return input == null || !COPYING_NODES.contains(name) || mayDelayUpdateAfter(input);
+  }
+
   /** Returns null for a source. */
   private static Object getFirstInput(Object node) throws ReflectiveOperationException {
     List<?> edges = (List<?>) readField(node, "inputEdges");
@@ -141,7 +156,7 @@ final class PlannerInternals {
     return node.getClass().getSimpleName();
   }
 
-  private static Object readField(Object object, String name) throws ReflectiveOperationException {
+  static Object readField(Object object, String name) throws ReflectiveOperationException {
     for (Class<?> type = object.getClass(); type != null; type = type.getSuperclass()) {
       for (Field field : type.getDeclaredFields()) {
         if (field.getName().equals(name)) {

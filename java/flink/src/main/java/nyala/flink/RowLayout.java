@@ -1,5 +1,7 @@
 package nyala.flink;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.Serializable;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -118,9 +120,22 @@ record RowLayout(
       return false;
     }
     Object version = row[versionIndex];
-    return version instanceof byte[] bytes
-        ? Arrays.compareUnsigned(bytes, (byte[]) otherRow[versionIndex]) < 0
-        : version == null || ((Comparable<Object>) version).compareTo(otherRow[versionIndex]) < 0;
+    if (version == null) {
+      return true;
+    }
+    Object value = encodeText(version);
+    Object otherValue = encodeText(otherRow[versionIndex]);
+    if (value instanceof byte[] bytes && otherValue instanceof byte[] otherBytes) {
+      return Arrays.compareUnsigned(bytes, otherBytes) < 0;
+    }
+    // Of a DataStream's values of two classes, the table may reject either, so both are kept.
+    return value.getClass() != otherValue.getClass()
+        || ((Comparable<Object>) value).compareTo(otherValue) < 0;
+  }
+
+  /** The table orders text by its UTF-8 bytes. */
+  private static Object encodeText(Object value) {
+    return value instanceof String text ? text.getBytes(UTF_8) : value;
   }
 
   List<String> getDeleteColumns() {

@@ -1,11 +1,13 @@
 package nyala.flink;
 
 import java.util.List;
+import java.util.Optional;
 import nyala.client.Client;
 import nyala.client.NyalaException;
 import nyala.client.Operation;
 import nyala.client.RowError;
 import nyala.client.Table;
+import nyala.client.TaskAttempt;
 import nyala.client.Writer;
 import org.apache.flink.api.connector.sink2.InitContext;
 import org.apache.flink.metrics.Counter;
@@ -18,7 +20,6 @@ import org.slf4j.LoggerFactory;
 /** The fenced writer of one subtask, which applies the sink's options to each row. */
 final class TableConnection implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TableConnection.class);
-  private static final String SUPERSEDED_MESSAGE = "is superseded: a later attempt of its job";
 
   private final NyalaSink<?> sink;
   private final Counter sentCounter;
@@ -26,6 +27,10 @@ final class TableConnection implements AutoCloseable {
   private final Client client;
   private final Table table;
   private final Writer writer;
+  private final JobMasterProbe jobMaster;
+  private final TaskAttempt attempt;
+  private Client fallbackClient;
+  private Writer fallbackWriter;
   private RowLayout layout;
   // Of the write whose errors the writer is reporting. It has only deletes, or none.
   private int rejectedDeleteCount;
@@ -39,15 +44,22 @@ final class TableConnection implements AutoCloseable {
       sentCounter = metrics.counter("numRecordsSend");
       rejectedCounter = metrics.counter("numRecordsSendErrors");
     }
+    jobMaster = JobMasterProbe.createProbe(context);
     client = Client.connect(sink.clientOptions);
     try {
       table = client.openTable(sink.tableName);
       layout = RowLayout.resolveColumns(sink, client.readClusterId(), table);
-      client.setTaskAttempt(TaskAttempts.createAttempt(sink, context, metrics, table));
-      writer =
-          sink.requiresSafeDeletes()
-              ? table.createWriter(this::tolerateError, layout.columns())
-              : table.createWriter(this::tolerateError);
+      attempt = TaskAttempts.createAttempt(sink, context, metrics, table.readLatestTimestamp(null));
+      // A paused attempt may have read its timestamp after those of the next execution graph.
+      jobMaster.checkAttemptIsCurrent();
+      boolean isShared =
+          sink.submission != null && !JobSubmission.isExclusive(sink) && layout.versionIndex() < 0;
+      client.setTaskAttempt(
+          isShared ? TaskAttempts.createSharedAttempt(attempt, sink.submission) : attempt);
+      writer = createWriter(table);
+      if (isShared) {
+        writer.setFallback(this::openFallbackWriter);
+      }
     } catch (RuntimeException error) {
       client.close();
       throw error;
@@ -78,6 +90,10 @@ final class TableConnection implements AutoCloseable {
   void writeBatch(ChangeBatch storedBatch) {
     ChangeBatch batch =
         storedBatch.layout().hasSameColumns(layout) ? storedBatch : mapColumns(storedBatch);
+    if (!sink.isChangelog()) {
+      writeDeletesAndRows(batch);
+      return;
+    }
     RowLayout batchLayout = batch.layout();
     List<KeyChanges> keys = batch.keys();
     int[] replacementCounts = new int[keys.size()];
@@ -111,6 +127,20 @@ final class TableConnection implements AutoCloseable {
     }
   }
 
+  /** A delete of a DataStream is never half of an update, so it erases the omitted columns. */
+  private void writeDeletesAndRows(ChangeBatch batch) {
+    RowLayout batchLayout = batch.layout();
+    List<String> deleteColumns = batchLayout.getDeleteColumns();
+    for (KeyChanges changes : batch.keys()) {
+      if (changes.retraction != null) {
+        writeRow(Operation.DELETE, deleteColumns, batchLayout.getDeleteValues(changes.retraction));
+      }
+    }
+    for (KeyChanges changes : batch.keys()) {
+      changes.rows.forEach(row -> writeRow(Operation.UPSERT, batchLayout.columns(), row));
+    }
+  }
+
   void sendBufferedRows() {
     callWriter(writer::sendBufferedRows);
   }
@@ -123,6 +153,32 @@ final class TableConnection implements AutoCloseable {
   @Override
   public void close() {
     client.close();
+    if (fallbackClient != null) {
+      fallbackClient.close();
+    }
+  }
+
+  private Writer createWriter(Table target) {
+    return sink.requiresSafeDeletes()
+        ? target.createWriter(this::tolerateError, layout.columns())
+        : target.createWriter(this::tolerateError);
+  }
+
+  /** A later job has written to a tablet. This one continues there only while it runs. */
+  private Optional<Writer> openFallbackWriter() {
+    if (fallbackClient == null) {
+      fallbackClient = Client.connect(sink.clientOptions);
+      fallbackClient.setTaskAttempt(attempt);
+    }
+    if (fallbackWriter == null) {
+      Table fallbackTable = fallbackClient.openTable(sink.tableName);
+      if (fallbackTable.getId() != table.getId()) {
+        throw new IllegalStateException("table '" + sink.tableName + "' has been replaced");
+      }
+      fallbackWriter = createWriter(fallbackTable);
+    }
+    jobMaster.checkAttemptIsCurrent();
+    return Optional.of(fallbackWriter);
   }
 
   /** {@code batch} is from a checkpoint of another statement, or the table has been altered. */
@@ -147,7 +203,7 @@ final class TableConnection implements AutoCloseable {
     try {
       call.run();
     } catch (NyalaException error) {
-      if (sink.submission != null && error.getMessage().contains(SUPERSEDED_MESSAGE)) {
+      if (JobSubmission.isExclusive(sink) && TaskAttempt.isSupersededMessage(error.getMessage())) {
         throw new SuppressRestartsException(error);
       }
       throw error;

@@ -2,9 +2,7 @@ package nyala.flink;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Map;
 import java.util.UUID;
-import nyala.client.Table;
 import nyala.client.TaskAttempt;
 import org.apache.flink.api.connector.sink2.InitContext;
 import org.apache.flink.metrics.MetricGroup;
@@ -23,19 +21,34 @@ final class TaskAttempts {
    * indexes.
    */
   static TaskAttempt createAttempt(
-      NyalaSink<?> sink, InitContext context, MetricGroup metrics, Table table) {
+      NyalaSink<?> sink, InitContext context, MetricGroup metrics, long openTimestamp) {
     String writerName = sink.writerName;
-    Map<String, String> variables = metrics.getAllVariables();
-    // The attempt ID is GRAPH_VERTEX_SUBTASK_NUMBER.
-    String attemptId = variables.get("<task_attempt_id>");
-    String operatorId = variables.get("<operator_id>");
+    String operatorId = metrics.getAllVariables().get("<operator_id>");
     int subtaskIndex = context.getTaskInfo().getIndexOfThisSubtask();
     return new TaskAttempt(
         hashId(writerName == null ? context.getJobInfo().getJobId() + operatorId : writerName),
-        hashId(attemptId.substring(0, attemptId.indexOf('_'))),
-        computeStartTimestamp(sink.submission, table.readLatestTimestamp(null)),
+        hashGraphId(metrics),
+        JobSubmission.isExclusive(sink)
+            ? computeStartTimestamp(sink.submission, openTimestamp)
+            : openTimestamp,
         writerName == null ? subtaskIndex : hashId(operatorId + subtaskIndex),
         context.getTaskInfo().getAttemptNumber());
+  }
+
+  /** Returns the token that orders {@code attempt} among the jobs without a writer name. */
+  static TaskAttempt createSharedAttempt(TaskAttempt attempt, JobSubmission submission) {
+    return new TaskAttempt(
+        TaskAttempt.SHARED_JOB_ID,
+        attempt.schedulerId(),
+        computeStartTimestamp(submission, attempt.startTimestamp()),
+        hashId(attempt.jobId() + "_" + attempt.taskIndex()),
+        attempt.attemptNumber());
+  }
+
+  private static long hashGraphId(MetricGroup metrics) {
+    // The attempt ID is GRAPH_VERTEX_SUBTASK_NUMBER.
+    String attemptId = metrics.getAllVariables().get("<task_attempt_id>");
+    return hashId(attemptId.substring(0, attemptId.indexOf('_')));
   }
 
   /**
@@ -43,9 +56,6 @@ final class TaskAttempts {
    * which a subtask opens, but stays below the submission timestamps of later jobs.
    */
   private static long computeStartTimestamp(JobSubmission submission, long openTimestamp) {
-    if (submission == null) {
-      return openTimestamp;
-    }
     long elapsedNanos = Math.max(openTimestamp - submission.getTimestamp(), 0);
     return submission.getTimestamp() + elapsedNanos / START_RESOLUTION_NANOS;
   }

@@ -87,9 +87,12 @@ class NyalaSinkTest extends SinkTestBase {
     }
   }
 
-  @Test
-  void noEventIsLostThroughServerLossAndJobRestart() throws Exception {
-    final Table table = createTable("events", "--column event:int64 --version-column event");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noEventIsLostThroughServerLossAndJobRestart(boolean isDeferred) throws Exception {
+    FIRST_REPLAYED_EVENT.set(-1);
+    String name = "events_" + isDeferred;
+    final Table table = createTable(name, "--column event:int64 --version-column event");
     Configuration configuration =
         Configuration.fromMap(
             Map.of(
@@ -103,7 +106,7 @@ class NyalaSinkTest extends SinkTestBase {
         StreamExecutionEnvironment.getExecutionEnvironment(configuration);
     // Only checkpoints send the rows, so a missing flush would lose those before the restart.
     NyalaSink<Long> sink =
-        new NyalaSink<Long>(new ClientOptions(CLUSTER.getMasters()), "events")
+        new NyalaSink<Long>(new ClientOptions(CLUSTER.getMasters()), name)
             .setMaxBufferDelay(Duration.ofHours(1))
             .addColumn("id", event -> event / 3)
             .addColumn("event", event -> event)
@@ -117,7 +120,7 @@ class NyalaSinkTest extends SinkTestBase {
         .map(new FaultInjector())
         .setParallelism(1)
         .rebalance()
-        .sinkTo(sink);
+        .sinkTo(isDeferred ? sink : sink.createUndeferredSink());
     try {
       environment.execute();
     } finally {
@@ -235,7 +238,7 @@ class NyalaSinkTest extends SinkTestBase {
             .addColumn("event", event -> Math.min(event, 1));
     var events = environment.fromSequence(1, 100).setParallelism(1).rebalance();
     events.sinkTo(new AbandoningSink(sink));
-    events.sinkTo(sink);
+    events.sinkTo(sink.createUndeferredSink());
     environment.execute();
     try (SinkWriter<Long> writer = ABANDONED_WRITER.get()) {
       assertThatThrownBy(() -> writer.flush(false)).hasMessageContaining("is superseded");
@@ -323,7 +326,8 @@ class NyalaSinkTest extends SinkTestBase {
               new NyalaSink<Long>(new ClientOptions(CLUSTER.getMasters()), name)
                   .setWriterName(hasWriterName ? "loader" : null)
                   .addColumn("id", value -> 1)
-                  .addColumn("event", value -> value));
+                  .addColumn("event", value -> value)
+                  .createUndeferredSink());
       jobs.add(job.executeAsync());
     }
     jobs.get(1).getJobExecutionResult().get();

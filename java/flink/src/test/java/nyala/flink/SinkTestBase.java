@@ -132,6 +132,12 @@ abstract class SinkTestBase {
     }
   }
 
+  /** Returns once the job has ended. */
+  static void cancelJob(JobClient job) {
+    job.cancel().join();
+    job.getJobExecutionResult().handle((result, error) -> null).join();
+  }
+
   /** Returns the savepoint's path. Flink refuses a savepoint while a task initializes. */
   static String waitForSavepoint(JobClient job, Path directory) throws Exception {
     AtomicReference<String> path = new AtomicReference<>();

@@ -20,13 +20,14 @@ import org.apache.spark.sql.connector.write.WriterCommitMessage;
 import org.apache.spark.sql.connector.write.streaming.StreamingDataWriterFactory;
 import org.apache.spark.sql.connector.write.streaming.StreamingWrite;
 import org.apache.spark.sql.execution.datasources.v2.V2CreateTableAsSelectBaseExec;
+import org.apache.spark.sql.execution.streaming.continuous.WriteToContinuousDataSourceExec;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
-/** Rows become visible as tasks write them, so the driver has nothing to commit or to undo. */
+/** Rows become visible as tasks write them, so the driver only has to end the write's attempts. */
 final class NyalaWrite implements Write, BatchWrite, StreamingWrite {
   // Spark may run a task twice, so every operation must be idempotent.
   private static final Map<String, Operation> OPERATIONS =
@@ -49,6 +50,7 @@ final class NyalaWrite implements Write, BatchWrite, StreamingWrite {
   private final long startTimestamp;
   private final boolean hasCastValues;
   private BitSet omittedIndexes;
+  private Runnable endWrite = () -> {};
 
   private NyalaWrite(
       NyalaTable destination,
@@ -114,13 +116,15 @@ final class NyalaWrite implements Write, BatchWrite, StreamingWrite {
     if (hasCastValues) {
       checkCastTypes(factory);
     }
-    return factory;
+    return startWrite(factory);
   }
 
   @Override
   public StreamingDataWriterFactory createStreamingWriterFactory(PhysicalWriteInfo info) {
-    return createFactory(
-        new BitSet(), writerName == null ? 0 : destination.advanceStreamTimestamp(startTimestamp));
+    return startWrite(
+        createFactory(
+            new BitSet(),
+            writerName == null ? 0 : destination.advanceStreamTimestamp(startTimestamp)));
   }
 
   @Override
@@ -129,16 +133,24 @@ final class NyalaWrite implements Write, BatchWrite, StreamingWrite {
   }
 
   @Override
-  public void commit(WriterCommitMessage[] messages) {}
+  public void commit(WriterCommitMessage[] messages) {
+    endWrite.run();
+  }
 
   @Override
-  public void commit(long epochId, WriterCommitMessage[] messages) {}
+  public void commit(long epochId, WriterCommitMessage[] messages) {
+    endWrite.run();
+  }
 
   @Override
-  public void abort(WriterCommitMessage[] messages) {}
+  public void abort(WriterCommitMessage[] messages) {
+    endWrite.run();
+  }
 
   @Override
-  public void abort(long epochId, WriterCommitMessage[] messages) {}
+  public void abort(long epochId, WriterCommitMessage[] messages) {
+    endWrite.run();
+  }
 
   /**
    * Spark has cast the values to the types of a view or catalog table, which may have rounded them.
@@ -160,7 +172,8 @@ final class NyalaWrite implements Write, BatchWrite, StreamingWrite {
             .filter(index -> !skippedIndexes.get(index))
             .boxed()
             .toList();
-    if (isSpeculative && writerName == null && !includesVersionColumn(fieldIndexes)) {
+    boolean isUnordered = writerName == null && !includesVersionColumn(fieldIndexes);
+    if (isSpeculative && isUnordered) {
       throw new IllegalArgumentException(
           "with spark.speculation, the slower attempt of a task can overwrite the rows"
               + " of a later job in table '"
@@ -178,7 +191,14 @@ final class NyalaWrite implements Write, BatchWrite, StreamingWrite {
         rowType,
         fieldIndexes,
         operation,
-        createJobToken(jobTimestamp, isSpeculative));
+        createJobToken(jobTimestamp, isUnordered, isSpeculative));
+  }
+
+  private RowWriter.Factory startWrite(RowWriter.Factory factory) {
+    if (factory.jobToken().sharedTimestamp() != 0) {
+      endWrite = WriteEndpoint.startWrite(factory.jobToken().jobId());
+    }
+    return factory;
   }
 
   private boolean includesVersionColumn(List<Integer> fieldIndexes) {
@@ -187,16 +207,25 @@ final class NyalaWrite implements Write, BatchWrite, StreamingWrite {
         .anyMatch(index -> rowType.fields()[index].name().equalsIgnoreCase(versionColumn));
   }
 
-  /** For the tablets, the writes with one name are one job, and each is a new scheduler of it. */
-  private RowWriter.JobToken createJobToken(long jobTimestamp, boolean isSpeculative) {
+  /**
+   * For the tablets, the writes with one name are one job, and each is a new scheduler of it. So
+   * are those that neither a name nor a version column orders.
+   */
+  private RowWriter.JobToken createJobToken(
+      long jobTimestamp, boolean isUnordered, boolean isSpeculative) {
     long writeId = UUID.randomUUID().getLeastSignificantBits();
     if (writerName == null) {
-      return new RowWriter.JobToken(writeId, 0, 0, isSpeculative);
+      // Spark does not tell the connector when a continuous query ends.
+      boolean isShared =
+          isUnordered && !CallStack.containsClass(WriteToContinuousDataSourceExec.class);
+      long sharedTimestamp = isShared ? table.openTable().readLatestTimestamp(null) : 0;
+      return new RowWriter.JobToken(writeId, 0, 0, sharedTimestamp, isSpeculative);
     }
     return new RowWriter.JobToken(
         UUID.nameUUIDFromBytes(writerName.getBytes(UTF_8)).getLeastSignificantBits(),
         writeId,
         jobTimestamp,
+        0,
         isSpeculative);
   }
 }

@@ -3,6 +3,7 @@ package nyala.spark;
 import java.io.Serializable;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import nyala.client.Client;
@@ -35,8 +36,18 @@ import org.apache.spark.unsafe.types.UTF8String;
 
 /** Writes the rows of one task. Has its own client, whose closing ends a failed task's retries. */
 final class RowWriter implements DataWriter<InternalRow> {
-  /** The part of a {@link TaskAttempt} that all tasks of a write share. */
-  record JobToken(long jobId, long schedulerId, long startTimestamp, boolean isSpeculative)
+  /**
+   * The part of a {@link TaskAttempt} that all tasks of a write share.
+   *
+   * @param sharedTimestamp orders the write among those without a name, or is 0. With it, {@code
+   *     jobId} is only that of the fallback, and the write has a {@link WriteEndpoint}.
+   */
+  record JobToken(
+      long jobId,
+      long schedulerId,
+      long startTimestamp,
+      long sharedTimestamp,
+      boolean isSpeculative)
       implements Serializable {
     /** A speculative attempt runs beside the original one, so neither may fence the other. */
     TaskAttempt createAttempt(int partitionId) {
@@ -82,6 +93,9 @@ final class RowWriter implements DataWriter<InternalRow> {
   private Client client;
   private Table table;
   private Writer writer;
+  private Client fallbackClient;
+  private Table fallbackTable;
+  private Writer fallbackWriter;
 
   private RowWriter(Factory factory, int partitionId) {
     this.factory = factory;
@@ -96,11 +110,7 @@ final class RowWriter implements DataWriter<InternalRow> {
   @Override
   public void write(InternalRow row) {
     if (writer == null) {
-      client = Client.connect(factory.table().clientOptions());
-      client.setTaskAttempt(attempt);
-      table = client.openTable(factory.table().name());
-      factory.target().checkIds(table, factory.table().name());
-      writer = table.createWriter(this::isReplayError);
+      openWriter();
     }
     Object[] values = new Object[fields.length];
     for (int index = 0; index < fields.length; index++) {
@@ -118,6 +128,9 @@ final class RowWriter implements DataWriter<InternalRow> {
       writer.close();
       factory.target().checkIds(table, factory.table().name());
     }
+    if (fallbackWriter != null) {
+      factory.target().checkIds(fallbackTable, factory.table().name());
+    }
     return new Flushed();
   }
 
@@ -131,6 +144,54 @@ final class RowWriter implements DataWriter<InternalRow> {
     if (client != null) {
       client.close();
     }
+    if (fallbackClient != null) {
+      fallbackClient.close();
+    }
+  }
+
+  private void openWriter() {
+    long sharedTimestamp = factory.jobToken().sharedTimestamp();
+    // Once this attempt has fenced an earlier one, that must not continue with the fallback.
+    if (sharedTimestamp != 0
+        && attempt.attemptNumber() > 0
+        && !WriteEndpoint.confirmAttempt(attempt)) {
+      throw new IllegalStateException(
+          "attempt %d of task %d is superseded, or its write has ended"
+              .formatted(attempt.attemptNumber(), attempt.taskIndex()));
+    }
+    client = Client.connect(factory.table().clientOptions());
+    client.setTaskAttempt(
+        sharedTimestamp == 0
+            ? attempt
+            : new TaskAttempt(
+                TaskAttempt.SHARED_JOB_ID,
+                attempt.jobId(),
+                sharedTimestamp,
+                attempt.taskIndex(),
+                attempt.attemptNumber()));
+    table = openTarget(client);
+    writer = table.createWriter(this::isReplayError);
+    if (sharedTimestamp != 0) {
+      writer.setFallback(this::openFallbackWriter);
+    }
+  }
+
+  private Optional<Writer> openFallbackWriter() {
+    if (fallbackClient == null) {
+      fallbackClient = Client.connect(factory.table().clientOptions());
+      fallbackClient.setTaskAttempt(attempt);
+    }
+    if (fallbackWriter == null) {
+      fallbackTable = openTarget(fallbackClient);
+      fallbackWriter = fallbackTable.createWriter(this::isReplayError);
+    }
+    return WriteEndpoint.confirmAttempt(attempt) ? Optional.of(fallbackWriter) : Optional.empty();
+  }
+
+  private Table openTarget(Client targetClient) {
+    Table target = targetClient.openTable(factory.table().name());
+    factory.target().checkIds(target, factory.table().name());
+    return target;
   }
 
   private boolean isReplayError(RowError error) {

@@ -24,6 +24,8 @@ import nyala.client.NyalaException;
 import nyala.client.Operation;
 import nyala.client.Table;
 import nyala.client.TableAlteration;
+import nyala.client.TaskAttempt;
+import nyala.client.Writer;
 import nyala.testing.LocalCluster;
 import nyala.testing.Manual;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
@@ -804,6 +806,79 @@ class NyalaDataSourceTest {
     prepareWrite(spark.sql("SELECT 1L id, 7L amount"), name).options(options).save();
     assertThatThrownBy(ABANDONED_WRITER.get()::commit).hasMessageContaining("is superseded");
     assertThat(table.getRow(1).orElseThrow()).containsEntry("amount", 7L);
+  }
+
+  /** Returns a write without a name whose task has an unsent row with the ID 1. */
+  private NyalaWrite startUnnamedWrite(String name) {
+    NyalaWrite write = buildWrite(spark.table(name).schema(), getOptions(name));
+    DataWriterFactory factory = write.createBatchWriterFactory(() -> 1);
+    ForeachPartitionFunction<Long> bufferRow =
+        ids -> {
+          ABANDONED_WRITER.set(factory.createWriter(0, 0));
+          ABANDONED_WRITER.get().write(new GenericInternalRow(new Object[] {1L, -1L}));
+        };
+    spark.range(0, 1, 1, 1).foreachPartition(bufferRow);
+    return write;
+  }
+
+  /** After a success, the late write is that of a superseded stage attempt. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateWriteOfEndedJobDoesNotOverwriteLaterJob(boolean hasSucceeded) throws Exception {
+    String name = "ended_" + hasSucceeded;
+    final Table table = createView(name, "--column amount:int64");
+    NyalaWrite write = startUnnamedWrite(name);
+    if (hasSucceeded) {
+      write.commit(null);
+    } else {
+      write.abort(null);
+    }
+    spark.sql("INSERT INTO " + name + " VALUES (1, 7)");
+    try (DataWriter<InternalRow> writer = ABANDONED_WRITER.get()) {
+      assertThatThrownBy(writer::commit).hasMessageContaining("is superseded");
+    }
+    assertThat(table.getRow(1).orElseThrow()).containsEntry("amount", 7L);
+  }
+
+  @Test
+  void runningJobContinuesAfterLaterJob() throws Exception {
+    final Table table = createView("concurrent", "--column amount:int64");
+    final NyalaWrite write = startUnnamedWrite("concurrent");
+    spark.sql("INSERT INTO concurrent VALUES (1, 7)");
+    try (DataWriter<InternalRow> writer = ABANDONED_WRITER.get()) {
+      for (long id = 2; id <= 200_000; id++) {
+        writer.write(new GenericInternalRow(new Object[] {id % 1000 + 2, id}));
+      }
+      writer.commit();
+    }
+    write.commit(null);
+    assertThat(table.getRow(1).orElseThrow()).containsEntry("amount", -1L);
+    assertThat(spark.sql("SELECT id FROM concurrent WHERE amount > 199000").count())
+        .isEqualTo(1000);
+  }
+
+  /** An expected failure: rows that the driver has confirmed are sent without a shared token. */
+  @Test
+  void knownIssueJobThatOutlivedAnotherOneOverwritesThirdJob() {
+    final Table table = createView("outlived", "--column amount:int64");
+    List<String> columns = List.of("id", "amount");
+    try (Client sharedClient = Client.connect(CLUSTER.getMasters());
+        Client fallbackClient = Client.connect(CLUSTER.getMasters())) {
+      sharedClient.setTaskAttempt(
+          new TaskAttempt(TaskAttempt.SHARED_JOB_ID, 5, table.readLatestTimestamp(null), 0, 0));
+      fallbackClient.setTaskAttempt(new TaskAttempt(5, 0, 0, 0, 0));
+      Writer writer = sharedClient.openTable("outlived").createWriter();
+      writer.setFallback(
+          () -> {
+            // The task is paused after the driver's confirmation. Its job fails meanwhile.
+            spark.sql("INSERT INTO outlived VALUES (1, 8)");
+            return Optional.of(fallbackClient.openTable("outlived").createWriter());
+          });
+      spark.sql("INSERT INTO outlived VALUES (1, 7)");
+      writer.writeRow(Operation.UPSERT, columns, 1, -1);
+      writer.flush();
+    }
+    assertThat(table.getRow(1).orElseThrow()).containsEntry("amount", -1L); // Not 8.
   }
 
   private static NyalaWrite buildWrite(StructType rowType, Map<String, String> options) {

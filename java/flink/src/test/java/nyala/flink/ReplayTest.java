@@ -1,0 +1,288 @@
+package nyala.flink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import nyala.client.ClientOptions;
+import nyala.client.Operation;
+import nyala.client.Table;
+import org.apache.flink.api.common.functions.RichFlatMapFunction;
+import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.core.execution.JobClient;
+import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
+import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
+import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
+import org.apache.flink.types.Row;
+import org.apache.flink.types.RowKind;
+import org.apache.flink.util.Collector;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the table holds around the checkpoints, replays and restores of a job. */
+class ReplayTest extends SinkTestBase {
+  private static final Queue<Row> CHANGES = new ConcurrentLinkedQueue<>();
+
+  private final String name = UUID.randomUUID().toString();
+  private final Map<String, String> settings = new HashMap<>();
+  @TempDir Path directory;
+
+  @BeforeEach
+  void resetSource() {
+    CHANGES.clear();
+  }
+
+  private StreamExecutionEnvironment createJob() {
+    return StreamExecutionEnvironment.getExecutionEnvironment(Configuration.fromMap(settings))
+        .setParallelism(1);
+  }
+
+  private static NyalaSink<Long> createIdSink(String tableName) {
+    return new NyalaSink<Long>(new ClientOptions(CLUSTER.getMasters()), tableName)
+        .addColumn("id", id -> id);
+  }
+
+  /** Emits its attempt number. The first attempt fails once an undeferred sink has stored that. */
+  private static final class AttemptNumbers extends RichFlatMapFunction<Long, Long> {
+    private static final long serialVersionUID = 1;
+    private final String undeferredTableName;
+
+    AttemptNumbers(String undeferredTableName) {
+      this.undeferredTableName = undeferredTableName;
+    }
+
+    @Override
+    public void flatMap(Long unused, Collector<Long> output) throws InterruptedException {
+      long attemptNumber = getRuntimeContext().getTaskInfo().getAttemptNumber();
+      output.collect(attemptNumber);
+      if (attemptNumber == 0) {
+        waitForRow(undeferredTableName, 0);
+        throw new IllegalStateException("injected failure");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dataStreamReplayWithOtherKeysLeavesNoRowOfTheFailedAttempt(boolean hasCheckpoints)
+      throws Exception {
+    final Table table = createTable(name, "");
+    createTable(name + "_undeferred", "");
+    settings.put("restart-strategy.type", "fixed-delay");
+    settings.put("restart-strategy.fixed-delay.delay", "10ms");
+    if (hasCheckpoints) {
+      settings.put("execution.checkpointing.interval", "100ms");
+    }
+    var job = createJob();
+    var ids = job.fromSequence(1, 1).flatMap(new AttemptNumbers(name + "_undeferred")).rebalance();
+    ids.sinkTo(createIdSink(name).setMaxBufferDelay(Duration.ZERO));
+    ids.sinkTo(createIdSink(name + "_undeferred").createUndeferredSink());
+    job.execute();
+    assertThat(table.getRow(0)).isEmpty();
+    assertThat(table.getRow(1)).isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "fixed-delay"})
+  void dataStreamRunsInBatchMode(String restartStrategy) throws Exception {
+    final Table table = createTable(name, "");
+    settings.put("execution.runtime-mode", "BATCH");
+    settings.put("restart-strategy.type", restartStrategy);
+    var job = createJob().setParallelism(2);
+    job.fromSequence(1, 9).sinkTo(createIdSink(name));
+    job.execute();
+    assertThat(List.of(1, 9)).allMatch(id -> table.getRow(id).isPresent());
+  }
+
+  @Test
+  void dataStreamNeedsConsistentCheckpointsUnlessItIsUndeferred() {
+    settings.put("execution.checkpointing.interval", "1s");
+    settings.put("execution.checkpointing.mode", "AT_LEAST_ONCE");
+    var job = createJob();
+    job.fromData(1L).sinkTo(createIdSink(name));
+    assertThatThrownBy(job::getExecutionPlan).hasMessageContaining("createUndeferredSink()");
+  }
+
+  /** The records reuse one array, and give the key as an Integer or a Long. */
+  @Test
+  void deferredDataStreamHasTheResultOfItsRecordsInOrder() throws Exception {
+    Table table = createTable(name, "--column payload:binary --column note:string");
+    table.writeRow(Operation.INSERT, List.of("id", "note"), 1, "erased");
+    table.writeRow(Operation.INSERT, List.of("id", "note"), 2, "kept");
+    byte[] payload = new byte[1];
+    var job = createJob().enableCheckpointing(3_600_000);
+    job.fromData(-1L, 11L, 22L, 32L, 42L, 13L, -3L)
+        .sinkTo(
+            new NyalaSink<Long>(new ClientOptions(CLUSTER.getMasters()), name)
+                .addColumn(
+                    "id",
+                    change -> change == 32 ? Integer.valueOf(2) : (Object) (Math.abs(change) % 10))
+                .addColumn(
+                    "payload",
+                    change -> {
+                      payload[0] = change.byteValue();
+                      return payload;
+                    })
+                .setDeletePredicate(change -> change < 0));
+    job.execute();
+    assertThat(table.getRow(1).orElseThrow().values()).containsExactly(1L, new byte[] {11}, null);
+    assertThat(table.getRow(2).orElseThrow().values()).containsExactly(2L, new byte[] {42}, "kept");
+    assertThat(table.getRow(3)).isEmpty();
+  }
+
+  /** Emits one of CHANGES before each barrier. */
+  private static final class QueuedChanges extends AbstractStreamOperator<Row>
+      implements OneInputStreamOperator<Long, Row> {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public void processElement(StreamRecord<Long> unused) {}
+
+    @Override
+    public void prepareSnapshotPreBarrier(long checkpointId) {
+      Row change = CHANGES.poll();
+      if (change != null) {
+        output.collect(new StreamRecord<>(change));
+      }
+    }
+  }
+
+  private JobClient startChangelogCopy(String checkpointInterval) {
+    settings.put("execution.checkpointing.interval", checkpointInterval);
+    settings.put("execution.checkpointing.min-pause", checkpointInterval);
+    var job = createJob();
+    var environment =
+        declareSink(
+            job,
+            name,
+            "id INT PRIMARY KEY NOT ENFORCED, total INT",
+            ", 'sink.retraction-mode'='delete'");
+    createChangelogView(
+        environment,
+        "changes",
+        createUnboundedIndexes(job)
+            .transform("changes", Types.ROW(Types.INT, Types.INT), new QueuedChanges()));
+    return environment
+        .executeSql("INSERT INTO sink SELECT * FROM changes WHERE f1 < 100")
+        .getJobClient()
+        .orElseThrow();
+  }
+
+  private Table createTableWithRow() {
+    Table table = createTable(name, "--column total:int64");
+    table.writeRow(Operation.INSERT, List.of("id", "total"), 1, 0);
+    return table;
+  }
+
+  private static Row createChange(RowKind kind, int total) {
+    return Row.ofKind(kind, 1, total);
+  }
+
+  /** Returns whether a reader could have missed the row with the ID 1 while {@code changes} ran. */
+  private boolean isRowDeletedBy(List<Row> changes) throws Exception {
+    final Table table = createTableWithRow();
+    CHANGES.addAll(changes);
+    CHANGES.add(Row.of(2, 0));
+    // A delete erases the value of a column that the sink omits, which the mode permits.
+    CLUSTER.runScript("nyala table alter " + name + " --add-column note:string");
+    client.openTable(name).writeRow(Operation.UPDATE, List.of("id", "note"), 1, "kept");
+    JobClient job = startChangelogCopy("100ms");
+    waitWhileRunning(job, () -> table.getRow(2).isPresent());
+    cancelJob(job);
+    return client.openTable(name).getRow(1).orElseThrow().get("note") == null;
+  }
+
+  @Test
+  void checkpointWithinAnUpdateDoesNotDeleteTheRow() throws Exception {
+    assertThat(
+            isRowDeletedBy(
+                List.of(
+                    createChange(RowKind.UPDATE_BEFORE, 0),
+                    createChange(RowKind.UPDATE_AFTER, 1),
+                    createChange(RowKind.UPDATE_BEFORE, 1),
+                    createChange(RowKind.UPDATE_AFTER, 2))))
+        .isFalse();
+  }
+
+  /** An expected failure: after a whole interval, the new row counts as filtered out. */
+  @Test
+  void knownIssueTwoCheckpointsWithinAnUpdateDeleteTheRow() throws Exception {
+    assertThat(
+            isRowDeletedBy(
+                List.of(
+                    createChange(RowKind.UPDATE_BEFORE, 0),
+                    Row.of(3, 0),
+                    createChange(RowKind.UPDATE_AFTER, 1))))
+        .isTrue();
+  }
+
+  @Test
+  void retractionWithoutNewRowDeletesTheRow() throws Exception {
+    Table table = createTableWithRow();
+    CHANGES.add(createChange(RowKind.UPDATE_BEFORE, 0));
+    JobClient job = startChangelogCopy("100ms");
+    waitWhileRunning(job, () -> table.getRow(1).isEmpty());
+    cancelJob(job);
+  }
+
+  @Test
+  void stopWritesPostponedRetraction() throws Exception {
+    final Table table = createTableWithRow();
+    JobClient job = startChangelogCopy("1h");
+    waitForSavepoint(job, directory);
+    CHANGES.add(createChange(RowKind.UPDATE_BEFORE, 0));
+    job.stopWithSavepoint(false, directory.toString(), SavepointFormatType.CANONICAL).get();
+    job.getJobExecutionResult().get();
+    assertThat(table.getRow(1)).isEmpty();
+  }
+
+  /** Returns the path of a savepoint that has {@code change}, and cancels its job. */
+  private String saveChange(Row change) throws Exception {
+    JobClient job = startChangelogCopy("1h");
+    waitForSavepoint(job, directory);
+    CHANGES.add(change);
+    String path = waitForSavepoint(job, directory);
+    cancelJob(job);
+    return path;
+  }
+
+  @Test
+  void restoreWritesPostponedRetraction() throws Exception {
+    Table table = createTableWithRow();
+    settings.put(
+        "execution.state-recovery.path", saveChange(createChange(RowKind.UPDATE_BEFORE, 0)));
+    assertThat(table.getRow(1)).isPresent();
+    JobClient job = startChangelogCopy("1h");
+    waitWhileRunning(job, () -> table.getRow(1).isEmpty());
+    cancelJob(job);
+  }
+
+  /** An expected failure: neither the savepoint nor the table lists the job's later rows. */
+  @Test
+  void knownIssueRestoreOfOlderSavepointKeepsLaterRows() throws Exception {
+    Table table = createTableWithRow();
+    settings.put("execution.state-recovery.path", saveChange(Row.of(2, 0)));
+    CHANGES.add(Row.of(3, 0));
+    JobClient first = startChangelogCopy("100ms");
+    waitWhileRunning(first, () -> table.getRow(3).isPresent());
+    cancelJob(first);
+    CHANGES.add(Row.of(4, 0));
+    JobClient second = startChangelogCopy("100ms");
+    waitWhileRunning(second, () -> table.getRow(4).isPresent());
+    cancelJob(second);
+    assertThat(table.getRow(3)).isPresent();
+  }
+}
