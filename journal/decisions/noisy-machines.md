@@ -33,10 +33,25 @@ No rule of votes or quorums changed, only when an election starts, so the Spin m
 
 **The cost.** A failover with syncs of over 10 ms starts up to two syncs later, and at most when the leader is down. A punctual server is suspected at its
 first long stall. Among noisy machines, a server that stalls for 300 ms at a time is demoted after several stalls instead of one.
-The first change gains nothing for a victim that is noisy itself.
+The first change gains nothing for a victim that is noisy itself: with a 13% share, its loss cost 228 ms before and 230 ms after, over six seeds.
+Without noise, a loss cost 69 ms before and 75 ms after. That is within the phase of a heartbeat, and was not traced.
 
-**Wrong guesses.** I expected the client to find the new leader late. With any other traffic it learns of the suspicion from a response within
-a few milliseconds, and its hedges were waiting when the elections ended. Ignoring stale reports of unreachability removed half of the split votes, but no
+## On real processes
+
+Alternating runs of 30 s with the data in memory, on a machine whose load average was 150 to 230, so the counts say more than the times.
+The second build also had that day's other changes. Each cell has 72bf648e, and then the changes above.
+
+| Seed | Elections | Demotions | At the loss, ms | In the repair, ms | Write p50, ms | p99, ms |
+|---|---|---|---|---|---|---|
+| 1 | 5,248; 1,836 | 2; 0 | 324; 287 | 336; 332 | 49; 50 | 160; 158 |
+| 2 | 6,490; 4,626 | 3; 0 | 623; 397 | 463; 422 | 47; 47 | 184; 182 |
+| 3 | 5,492; 1,801 | 0; 0 | 385; 311 | 422; 315 | 56; 70 | 164; 209 |
+| No noise | 929; 1,133 | 0; 0 | 115; 123 | 274; 219 | 30; 31 | 77; 82 |
+
+The loss itself needs about 667 elections. Earlier, with a load average of about 100, 72bf648e took 59 and 64 ms at a loss without noise.
+
+**Wrong guesses.** I expected the client to find the new leader late. Under noise, its hedges were waiting when the traced elections ended.
+Without noise, one trace had the hedge 13 ms after the election; that was left. Ignoring stale reports of unreachability removed half of the split votes, but no
 demotion: the same stalls also filled the bucket of slow time.
 
 ## What stands in the way
@@ -45,3 +60,4 @@ demotion: the same stalls also filled the bucket of slow time.
   130 ms in 5 s, plus a write. An outage of 0.1 s is out of reach under this noise with three replicas.
 - **Before a loss,** a shorter timeout would trade elections for latency. A pause exceeds 50 ms three times a second, and each failover moves about 95 tablets twice.
 - **On real processes the repair sets the outage,** also without noise: 2,000 replicas are copied in 1.2 s on the cores that serve the load, and each message then waits 10 to 40 ms for a core.
+- **Leaderships still return** to a server 1 s after it has lost them, however often it stalls. A growing backoff would save elections, but load the punctual servers more. It was not built.
