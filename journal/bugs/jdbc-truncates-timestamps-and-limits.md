@@ -9,6 +9,8 @@
 **Fix.** A limit is announced as `DOUBLE`, and a fraction is refused. For a timestamp, the server knows that the true value is within one millisecond. A
 comparison with a column is rewritten to fail at a row whose value lies inside that millisecond, since only such a row depends on the lost digits.
 
+The first rewrite was null for a null column, so `NOT BETWEEN` and `IS NOT DISTINCT FROM` lost rows. An independent model tester found that.
+
 | Rejected | Reason |
 |---|---|
 | Refuse `setTimestamp` without a property | Stops every program, although most columns have no such row |

@@ -102,7 +102,6 @@ def _guard_comparison(
     if node.get("type") == "OPERATOR_COALESCE":
         return
     operands = _list_operands(node)
-    columns = [each for each in operands if each["class"] == "COLUMN_REF"]
     is_range = any(word in str(node.get("type")) for word in ("LESS", "GREATER", "BETWEEN"))
     create_expression = session.syntax.create_expression
     terms, message = [], ""
@@ -111,8 +110,13 @@ def _guard_comparison(
         value = values_by_name.get(parameter["identifier"]) if _is_parameter(parameter) else None
         if value is None or (is_range and value.is_exact_in_ranges):
             continue
-        template = f"a > b AND a < {_format_literal(value.upper_bound)}"
-        terms += [create_expression(template, a=each, b=dict(parameter)) for each in columns]
+        template = f"a IS NOT NULL AND a > b AND a < {_format_literal(value.upper_bound)}"
+        compared_operands = operands[1:] if operand is operands[0] else operands[:1]
+        terms += [
+            create_expression(template, a=each, b=dict(parameter))
+            for each in compared_operands
+            if each["class"] == "COLUMN_REF"
+        ]
         message = value.message
     if terms:
         is_undecided = {

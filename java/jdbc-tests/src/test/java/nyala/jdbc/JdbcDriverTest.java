@@ -302,6 +302,9 @@ class JdbcDriverTest {
           .hasMessageContaining("timestamp-precision=ms");
       assertThat(runQuery(query + "seen = ?", millis)).isEqualTo(1L);
       assertThat(runQuery(query + "NOT (seen >= ?)", millis)).isEqualTo(1L);
+      assertThat(runQuery(query + "NOT (seen IS NOT DISTINCT FROM ?)", millis)).isEqualTo(2L);
+      assertThat(runQuery(query + "? NOT BETWEEN TIMESTAMP '2028-01-01' AND seen", millis))
+          .isEqualTo(3L);
       assertThat(runQuery(query + "seen IN (?, ?)", millis, null)).isEqualTo(1L);
       assertThat(runQuery(query + "seen = CAST(? AS VARCHAR)::TIMESTAMP", micros.toString()))
           .isEqualTo(1L);
