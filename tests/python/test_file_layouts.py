@@ -169,7 +169,7 @@ def test_total_label_in_a_text_column(tmp_path, text, expected_positions):
             [4, 6, 7],
         ),
         (["Jan;1.200,50;1", "Feb;(200);1", "Q1 Total;1.000,50;2", "Apr;5;1"], [4]),
-        (["Rent;9;1", "", "Dim Sum;3.33;1", "Tea;3.33;1", "Food Total;6.67;"], [4, 6]),
+        (["Rent;9;1", "", "Dim Sum;3.33;1", "Tea;3.33;1", "Food Total;6.67;"], [6]),
         (["Jan;3;1", "Feb;4;1", "Q1 Sum;7;", "Q1 Average;3.5;"], [4, 5]),
         (["Noodles;8.5;", "Dim Sum;12;", "Rice;3;1"], [3]),
         (["Noodles;8.5;", "Total;12;", "Rice;3;1"], [3]),
@@ -198,7 +198,7 @@ def test_label_with_other_words_is_a_total_by_layout_or_arithmetic(
 
 def test_import_lists_skipped_totals_and_similar_data_rows(run_nyala, table_name, tmp_path):
     path = tmp_path / "rows.csv"
-    path.write_text("id,price\nSoup,13\nDim Sum,4\nRice,3\nTotal,20\n")
+    path.write_text("id,price\nSoup,5\nDim Sum,12\nRice,3\nTotal,20\n")
     arguments = ("--create", "--primary-key", "id", "--total-rows", "skip")
     result = run_nyala("table", "import", table_name, path, *arguments)
     assert "skipped the total in row 5" in result.stderr

@@ -57,6 +57,7 @@ def test_stray_quotes_need_the_quoting(read_csv, text):
     "cell",
     [
         "Main St 5\n0150 Oslo",
+        "Main St 5\n10115",
         "Acme\n12 Main St, Oslo, NO",
         "Dear Ann,\n\nthanks, and goodbye.\nBob",
         "Steps:\n1. Open\n2. Close",
@@ -125,6 +126,8 @@ def test_title_needs_no_option(read_csv, title):
         "North,Total,EUR,450",
         "North,Total Q1,EUR,450",
         "North,Subtotal,-,50",
+        "North,Totals for Q1,EUR,450",
+        "North,Q1-Total,EUR,450",
         "North Total,n/a,EUR,450",
     ],
 )
@@ -134,15 +137,22 @@ def test_subtotal_that_does_not_add_up_is_rejected(read_csv, total_row):
     text = "\n".join([*lines[:3], total_row, lines[3]])
     actual_rows, rejections = read_csv(text)
     assert actual_rows == rows and "--total-rows" in rejections[4]
-    assert read_csv(text, total_rows="skip") == (rows, {})
     assert len(read_csv(text, total_rows="keep")[0]) == 4
+    exact_text = text.replace(total_row, total_row.rpartition(",")[0] + ",300")
+    assert read_csv(exact_text, total_rows="skip") == (rows, {})
 
 
 @pytest.mark.parametrize("mode", ["reject", "skip"])
-@pytest.mark.parametrize("label", ["Q1 Sum", "Q1 Average", "Dim Sum"])
+@pytest.mark.parametrize("label", ["Q1 Sum", "Q1 Average", "Dim Sum", "Q1 Total", "Total Energies"])
 def test_label_that_may_be_data_is_neither_stored_nor_skipped(read_csv, label, mode):
     rows, rejections = read_csv(f"id,v\na,100\nb,200\n{label},170\nc,7\n", total_rows=mode)
     assert len(rows) == 3 and "--total-rows keep" in rejections[4]
+
+
+def test_row_within_the_sum_of_a_total_is_data(read_csv):
+    text = "id,v\nShell,10\nTotal Energies,12\nBP,4\nTotal,26\n"
+    expected_rows = [("Shell", 10), ("Total Energies", 12), ("BP", 4)]
+    assert read_csv(text, total_rows="skip") == (expected_rows, {})
 
 
 @pytest.mark.parametrize(
@@ -150,6 +160,7 @@ def test_label_that_may_be_data_is_neither_stored_nor_skipped(read_csv, label, m
     [
         ("name,id,price\nSoap,5017,3\nColgate Total,9203,4\nTea,1188,2\n", ["id"]),
         ("name,rank,price\nShell,11,3\nEni,12,9\nTotal,13,4\nBP,14,2\n", GENERATED_KEY),
+        ("id,metric,v\ns1,axle weight,1\ns1,total weight,37\ns1,average,9\n", GENERATED_KEY),
         ("id,name,price\nA7,Soap,3\nB2,Colgate Total,4\nC9,Total Recall,2\n", ["id"]),
     ],
 )
@@ -171,6 +182,8 @@ def test_repeated_header_in_another_spelling_is_skipped(read_csv, header):
         "id,kg,city\n1,950,Oslo\nID,City,KG\n2,Bern,87\n",
         "id,city\nAnn,Oslo\ncity,id\nBern,Bob\n",
         "id,kg\n1,950\nid,lb\n2,87\n",
+        "id,2026,2027\nOslo,1,2\nid,2027,2028\nBern,3,4\n",
+        "id,name,city\na,Ann,Oslo\nid,town,name\nb,Bern,Bob\n",
         "name,id,kg\nAnn,1,950\ncity,kg,id\nOslo,87,2\n",
     ],
 )
@@ -201,11 +214,18 @@ def test_decimal_numbers_need_no_type(read_csv, texts):
     assert read_csv(text) == (list(enumerate(map(float, texts))), {})
 
 
-@pytest.mark.parametrize("text", ["1234567.1234567893", "12345678.1234567893", "9.000000000000003"])
+@pytest.mark.parametrize("text", ["1234567.1234567891", "12345678.1234567891", "9.000000000000003"])
 def test_last_digit_of_a_csv_number_is_kept(read_csv, text):
     assert read_csv(f"id,v\n1,{text}\n") == ([(1, text)], {})
     rows, rejections = read_csv(f"id,v\n1,{text}\n", column_types={"v": pa.float64()})
     assert not rows and "rounded" in rejections[2]
+
+
+@in_one_block
+def test_few_misrounded_floats_among_many_are_floats(read_csv):
+    texts = [f"{1e6 + index / 7:.10f}" for index in range(1, 40)] + ["1234567.1234567891"]
+    text = "".join(f"{index},{each}\n" for index, each in enumerate(texts))
+    assert read_csv(f"id,v\n{text}") == (list(enumerate(map(float, texts))), {})
 
 
 def test_exact_number_that_is_also_the_text_of_a_float_needs_a_type(read_csv):

@@ -167,7 +167,9 @@ class _MultilineRowClassifier:
         first_line, *inner_lines, last_line = lines
         if self._has_all_cells(first_line) or self._starts_like_row(last_line):
             inner_lines.append(last_line)
-        return all(map(self._starts_like_row, lines[1:])) or any(
+        key_lengths = [len(line.partition(self._delimiter)[0].strip(b'"')) for line in lines]
+        has_similar_keys = max(key_lengths) - min(key_lengths) <= 1  # Unlike a postcode's line.
+        return (has_similar_keys and all(map(self._starts_like_row, lines[1:]))) or any(
             self._has_all_cells(line)
             and not self._has_spaced_delimiter(line)
             and (self._starts_like_row(line) or not line.endswith(self._delimiter))

@@ -43,7 +43,6 @@ from nyala.files.source import GENERATED_KEY, Chunk, ReadOptions, Rejection, Sou
 from nyala.files.spellings import AmbiguousText
 from nyala.files.text_columns import MAX_QUOTED_LENGTH, is_blank
 from nyala.files.total_rows import (
-    COMMON_LABEL,
     CandidateClasses,
     classify_candidates,
     confirm_by_layout,
@@ -324,12 +323,12 @@ class CsvSource(Source):
         for index, label in candidates.items():
             if index in data_indexes:
                 continue
-            may_be_data = index not in indexes and COMMON_LABEL.fullmatch(label) is not None
+            may_be_data = index not in indexes
             if self.options.total_rows == "skip" and not may_be_data:
                 skipped_indexes.append(index)
                 continue
             advice = (
-                "remove it from the file"
+                "remove it from the file if it is one"
                 if may_be_data
                 else "pass --total-rows skip to leave such rows out"
             )

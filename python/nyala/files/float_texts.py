@@ -16,10 +16,14 @@ FLOAT64_ROUND_TRIP_DIGIT_COUNT = 17
 MAX_COMPARED_DIGIT_COUNT = 18
 DEFAULT_PANDAS_FRACTION_DIGIT_COUNT = 10
 MAX_PANDAS_FRACTION_DIGIT_COUNT = 15
+# Up to half of all exact numbers of 17 digits are also the text of a float.
+MIN_PRINTED_FLOAT_COUNT = 12
+# SQLite misrounds under a tenth of its floats.
+MAX_MISROUNDED_FRACTION = 0.25
 
 
 def convert_to_float(
-    number: Decimal, data_type: pa.DataType, round_whole_numbers: bool, is_json_number: bool
+    number: Decimal, data_type: pa.DataType, round_whole_numbers: bool, may_be_misrounded: bool
 ) -> float:
     """Returns the nearest float, if printing it with the digit count of `number` gives `number`.
 
@@ -35,7 +39,7 @@ def convert_to_float(
     digit_count = max(1, len(bytes(number.as_tuple().digits).rstrip(b"\0")))
     if Decimal(f"{nearest:.{digit_count}g}") != number:
         if data_type == pa.float64() and _is_printed_float64(
-            number, digit_count, nearest, is_json_number
+            number, digit_count, nearest, may_be_misrounded
         ):
             return nearest
         # Next to a power of 2, the shortest text of a float need not be the nearest one.
@@ -57,14 +61,14 @@ def _is_exact_whole_number(number: Decimal) -> bool:
 
 
 def _is_printed_float64(
-    number: Decimal, digit_count: int, nearest: float, is_json_number: bool
+    number: Decimal, digit_count: int, nearest: float, may_be_misrounded: bool
 ) -> bool:
     """SQLite and pandas' to_json() print a float64 at full precision, and round the end wrongly.
 
     Such a `number` differs from `nearest` by less than one unit of its last or its 18th digit.
     """
-    if digit_count <= MAX_COMPARED_DIGIT_COUNT and not is_json_number:
-        return False  # SQLite prints more digits.
+    if digit_count <= MAX_COMPARED_DIGIT_COUNT and not may_be_misrounded:
+        return False  # It may be an exact decimal.
     exponent = int(number.as_tuple().exponent)
     is_whole_number = exponent <= 0 and number == number.to_integral_value()
     has_full_precision = digit_count >= FLOAT64_ROUND_TRIP_DIGIT_COUNT or (
@@ -86,9 +90,12 @@ def is_near_float64(number: Decimal, digit_count: int) -> bool:
 
 
 def cast_to_floats(
-    texts: pa.Array, data_type: pa.DataType, round_whole_numbers: bool, is_json_number: bool
+    texts: pa.Array, data_type: pa.DataType, round_whole_numbers: bool, may_be_misrounded: bool
 ) -> pa.Array | None:
-    """Returns None unless pyarrow parses all `texts`, and `convert_to_float` accepts them."""
+    """Returns None unless pyarrow parses all `texts`, and `convert_to_float` accepts them.
+
+    Among many long texts of floats, a few others count as misrounded.
+    """
     try:
         values = texts.cast(data_type)
         may_be_rounded = pc.or_(
@@ -100,8 +107,24 @@ def cast_to_floats(
         needs_check = pc.or_(
             pc.not_equal(texts, shortest_texts), pc.match_substring_regex(texts, r"^-?\d+0$")
         )
-        for text in texts.filter(needs_check).unique().to_pylist():
-            convert_to_float(Decimal(text), data_type, round_whole_numbers, is_json_number)
+        misrounded_count = 0
+        for number in map(Decimal, texts.filter(needs_check).unique().to_pylist()):
+            try:
+                convert_to_float(number, data_type, round_whole_numbers, may_be_misrounded)
+            except ValueError:
+                convert_to_float(number, data_type, round_whole_numbers, may_be_misrounded=True)
+                misrounded_count += 1
+        if misrounded_count:
+            digit_count = EXACT_DIGIT_COUNTS[pa.float64()]
+            is_long = pc.match_substring_regex(
+                texts, rf"[1-9](?:\.?\d){{{digit_count - 1},}}\.?[1-9]"
+            )
+            long_count = len(texts.filter(is_long).unique())
+            if (
+                long_count < MIN_PRINTED_FLOAT_COUNT
+                or misrounded_count > MAX_MISROUNDED_FRACTION * long_count
+            ):
+                return None
     except (ValueError, InvalidOperation):
         return None
     return values

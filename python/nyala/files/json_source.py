@@ -55,7 +55,7 @@ class JsonSource(Source):
         self._number_conventions = Conventions(
             decimal_separator=".",
             round_whole_numbers=options.round_whole_numbers,
-            is_json_number=True,
+            may_be_misrounded=True,
         )
         self._ignored_keys: dict[tuple[str, ...], set[str]] = {}
         self._ignored_keys_lock = threading.Lock()
@@ -76,7 +76,7 @@ class JsonSource(Source):
         return map_in_parallel(convert_lines, self._read_lines())
 
     def list_stored_types(self) -> Iterator[dict[str, Any]]:
-        conventions = Conventions(date_format=self.options.date_format, is_json_number=True)
+        conventions = Conventions(date_format=self.options.date_format, may_be_misrounded=True)
 
         def list_types(lines: Lines) -> dict[str, Any]:
             if (types_by_name := _list_regular_types(lines.data, conventions)) is not None:

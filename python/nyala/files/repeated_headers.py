@@ -20,7 +20,8 @@ def find_header_rows(batch: pa.RecordBatch, number_names: Sequence[str]) -> dict
     """Returns, by the index of each row that is a header, whether it has the columns of `batch`.
 
     A header has all names in any order and spelling. It may instead have half of them, if it has a
-    word in each column of `number_names`, which are columns of numbers.
+    word in each column of `number_names`, which are columns of numbers. Without such a column, it
+    needs most of them, or all but those that are numbers.
     """
     names = [_normalize_cell(name) for name in batch.schema.names]
     if number_names:  # A name that is a number may have moved into any one of these columns.
@@ -30,18 +31,21 @@ def find_header_rows(batch: pa.RecordBatch, number_names: Sequence[str]) -> dict
         masks = (pc.match_substring_regex(batch[name], "[^ -@]") for name in selected_names)
         indexes = list_true_indexes(functools.reduce(pc.or_kleene, masks))
     else:
-        indexes = list_true_indexes(_match_names(batch.column(0), names))
+        masks = (_match_names(texts, names) for texts in batch.columns[:2])
+        indexes = list_true_indexes(functools.reduce(pc.or_, masks))
     if not indexes:
         return {}
+    words = {name for name in names if not NUMERIC_CELL.fullmatch(name)} or set(names)
     rows = batch.take(indexes)
-    name_masks = (_match_names(texts, names).cast(pa.int32()) for texts in rows.columns)
+    name_masks = (_match_names(texts, list(words)).cast(pa.int32()) for texts in rows.columns)
     name_counts = functools.reduce(pc.add, name_masks)
     headers = {}
-    for index in list_true_indexes(pc.greater_equal(name_counts, len(names) / 2)):
+    for index in list_true_indexes(pc.greater_equal(name_counts, len(words) / 2)):
         texts = {name: rows[name][index].as_py() or "" for name in rows.schema.names}
         cells = list(map(_normalize_cell, texts.values()))
         has_words = bool(number_names) and all(_is_word(texts[name]) for name in number_names)
-        if has_words or sorted(cells) == sorted(names):
+        has_most_names = not number_names and 2 * len(words.intersection(cells)) > len(words)
+        if has_words or has_most_names or sorted(cells) == sorted(names):
             headers[indexes[index]] = cells == names
     return headers
 

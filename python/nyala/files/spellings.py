@@ -92,7 +92,7 @@ class Conventions:
     may_group_with_point: bool = False  # Whether 1.234 alone could be 1234.
     truncate_nanoseconds: bool = False
     round_whole_numbers: bool = False
-    is_json_number: bool = False
+    may_be_misrounded: bool = False  # Whether a float's last digit may be off, as in JSON numbers.
 
 
 def parse_text(text: str, data_type: pa.DataType, conventions: Conventions) -> Any:
@@ -119,7 +119,7 @@ def parse_text(text: str, data_type: pa.DataType, conventions: Conventions) -> A
     number = _parse_formatted_number(text, conventions)
     if pa.types.is_floating(data_type):
         return convert_to_float(
-            number, data_type, conventions.round_whole_numbers, conventions.is_json_number
+            number, data_type, conventions.round_whole_numbers, conventions.may_be_misrounded
         )
     return number
 

@@ -79,7 +79,7 @@ def _cast_standard_spelling(
                 return None
     if is_floating:
         return cast_to_floats(
-            texts, data_type, conventions.round_whole_numbers, conventions.is_json_number
+            texts, data_type, conventions.round_whole_numbers, conventions.may_be_misrounded
         )
     if _may_wrap(texts, data_type):
         return None

@@ -24,8 +24,9 @@ TOTAL_WORDS = (
 )
 # Also "Total:" and "Total (3 rows)".
 GENERIC_LABEL = rf"(?:(?:grand|sub|sous|overall|total|sum) )?(?:{TOTAL_WORDS})(?: ?\(.*\))? ?:?"
-LEADING_TOTAL_WORDS = "(?:grand |sub|sous)?-?total|sum of|(?:gesamt|zwischen)?summe|итого"
-CANDIDATE_LABEL = f"(?:.* )?{GENERIC_LABEL}|(?:{LEADING_TOTAL_WORDS}):? .*"
+LEADING_TOTAL_WORDS = "(?:grand |sub|sous)?-?totals?|sum of|(?:gesamt|zwischen)?summe|итого"
+SPREADSHEET_LABEL = f"(?:.* )?{GENERIC_LABEL}"
+CANDIDATE_LABEL = f"(?:.*[- ])?{GENERIC_LABEL}|(?:{LEADING_TOTAL_WORDS}):? .*"
 # Also the label of data, as in "Lump Sum", "General Average" or a list of words.
 COMMON_LABEL = re.compile(r"(?i:.* (?:sum|average))|[a-z]+")
 PLACEHOLDERS = (*NULL_TEXTS, "-", "--", "\u2013", "\u2014")
@@ -83,6 +84,8 @@ def find_candidates(batch: pa.RecordBatch, read_previous_batch: ReadBatch) -> di
             for column_index, cell in enumerate(values, label_index + 1)
             if cell.lower() not in PLACEHOLDERS and not NUMERIC_CELL.fullmatch(cell)
         }
+        if label.islower() and not _has_spreadsheet_form(cells, label):
+            continue  # The name of a metric, such as "total weight".
         cells_above = _get_cells_above(batch, index, read_previous_batch) if other_cells else []
         if other_cells.items() <= set(enumerate(cells_above)):
             labels_by_index[index] = label
@@ -98,12 +101,15 @@ def confirm_by_layout(
     """Returns the indexes of the candidates that have a blank cell, end the file, have a label in
     place of a number, or name the group of the row above. A filtered sheet does not add up.
 
-    For a label with other words, a cell that is blank in the row above too does not count.
+    For a label with other words, a cell that is blank in the row above too does not count. Only
+    the form that a spreadsheet generates is confirmed.
     """
     nonblank_indexes = pc.indices_nonzero(pc.invert(is_blank(_select_first_cells(batch))))
 
     def is_total(index: int, label: str) -> bool:
         cells = _get_cells(batch, index)
+        if not _has_spreadsheet_form(cells, label):
+            return False
         label_index = cells.index(label)
         cells_above = _get_cells_above(batch, index, read_previous_batch)
         group_name = label.rpartition(" ")[0]
@@ -113,10 +119,7 @@ def confirm_by_layout(
         return (
             any(above and not cell for cell, above in zip(cells, compared_cells, strict=True))
             or (ends_file and index == nonblank_indexes[-1].as_py())
-            or any(
-                above != cell and NUMERIC_CELL.fullmatch(above)
-                for cell, above in zip(cells[: label_index + 1], cells_above, strict=False)
-            )
+            or any(map(NUMERIC_CELL.fullmatch, cells_above[: label_index + 1]))
             or group_name in filter(None, cells_above)
         )
 
@@ -134,8 +137,11 @@ def classify_candidates(
     read_batches: Callable[[], Iterable[pa.RecordBatch]], key_names: Sequence[str]
 ) -> list[CandidateClasses]:
     """Returns an element for each batch of a file, which it reads twice."""
-    total_indexes = _confirm_by_arithmetic(read_batches())
-    return list(map(CandidateClasses, total_indexes, _refute_by_values(read_batches(), key_names)))
+    classes_by_batch = _classify_by_arithmetic(read_batches())
+    data_indexes = _refute_by_values(read_batches(), key_names)
+    for classes, indexes in zip(classes_by_batch, data_indexes, strict=True):
+        classes.data_indexes.update(indexes)
+    return classes_by_batch
 
 
 class _ParsedBatch(NamedTuple):
@@ -226,35 +232,57 @@ def _is_out_of_range(
     return bool(results) and all(results)
 
 
-def _confirm_by_arithmetic(batches: Iterable[pa.RecordBatch]) -> list[set[int]]:
-    """Returns, for each batch of a file, the indexes of the candidates that aggregate the groups of
-    rows directly above. A group starts after the header, a total or a row without numbers."""
-    indexes_by_batch: list[set[int]] = []
+def _classify_by_arithmetic(batches: Iterable[pa.RecordBatch]) -> list[CandidateClasses]:
+    """A total aggregates the groups of rows directly above, and a candidate within its sum is data.
+
+    A group starts after the header, a total or a row without numbers.
+    """
+    classes_by_batch: list[CandidateClasses] = []
+    # The candidates that are no aggregate: the count of data rows above, the batch and the index.
+    other_candidates: list[tuple[int, CandidateClasses, int]] = []
     group_starts: deque[PrefixSums] = deque(maxlen=MAX_SUMMED_GROUP_COUNT)
     last_rows: list[list[float | None]] = []  # At most two, of the preceding batches.
     for _, _, candidates, columns in _parse_batches(batches):
         if not group_starts:
             prefix = PrefixSums(0, [ColumnSum()] * len(columns))
             group_starts.append(prefix)
-        indexes_by_batch.append(set())
+        classes_by_batch.append(CandidateClasses(set(), set()))
         start = 0
         for index in sorted({*candidates, *list_true_indexes(pc.coalesce(*columns).is_null())}):
             prefix, start = _add_rows(prefix, columns, start, index), index
             if label := candidates.get(index):
                 rows = [*last_rows, *_get_rows_before(columns, index + 1, 3)][-3:]
                 values = rows[-1] if _is_generic(label) else _select_evidence(rows)
-                if not any(_is_aggregate(values, each, prefix, label) for each in group_starts):
+                starts = [
+                    each for each in group_starts if _is_aggregate(values, each, prefix, label)
+                ]
+                if not starts:
+                    other_candidates.append((prefix.row_count, classes_by_batch[-1], index))
                     continue
-                indexes_by_batch[-1].add(index)
+                classes_by_batch[-1].total_indexes.add(index)
+                while other_candidates and other_candidates[-1][0] >= starts[-1].row_count:
+                    _, classes, other_index = other_candidates.pop()
+                    if "average" not in label.lower():
+                        classes.data_indexes.add(other_index)
             start = index + 1
             group_starts.append(prefix)
         prefix = _add_rows(prefix, columns, start, len(columns[0]))
         last_rows = [*last_rows, *_get_rows_before(columns, len(columns[0]), 2)][-2:]
-    return indexes_by_batch
+    return classes_by_batch
 
 
 def _is_candidate_label(cell: str) -> bool:
     return re.fullmatch(CANDIDATE_LABEL, cell, re.IGNORECASE) is not None
+
+
+def _has_spreadsheet_form(cells: list[str], label: str) -> bool:
+    """Returns whether `cells` have nothing but a label that ends in a total word, and numbers."""
+    first_cell, *values = filter(None, cells)
+    return (
+        first_cell == label
+        and re.fullmatch(SPREADSHEET_LABEL, label, re.IGNORECASE) is not None
+        and all(map(NUMERIC_CELL.fullmatch, values))
+    )
 
 
 def _is_generic(label: str) -> bool:

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterable
+from dataclasses import replace
 from decimal import Decimal
 from typing import NamedTuple
 
@@ -13,6 +14,7 @@ from nyala.files.float_texts import (
     EXACT_DIGIT_COUNTS,
     MAX_COMPARED_DIGIT_COUNT,
     MAX_PANDAS_FRACTION_DIGIT_COUNT,
+    MIN_PRINTED_FLOAT_COUNT,
     cast_to_floats,
     is_near_float64,
 )
@@ -20,8 +22,6 @@ from nyala.files.spellings import Conventions
 from nyala.files.text_columns import match_texts
 
 SAMPLE_VALUE_COUNT = 32
-# Up to half of all exact numbers of 17 digits are also the text of a float.
-MIN_PRINTED_FLOAT_COUNT = 12
 
 # Leading zeros, a plus sign and a bare exponent (12E45) mark an identifier, which stays text.
 COMMA_GROUPS = r"[1-9]\d{0,2}(?:,\d{3})+"
@@ -121,7 +121,8 @@ def list_possible_types(texts: pa.Array, conventions: Conventions) -> PossibleTy
             version_texts=_sample_version_texts(texts, types, conventions),
         )
     sample = _drop_null_texts(texts.slice(0, SAMPLE_VALUE_COUNT))
-    if not (types := _select_types(sample, TYPE_PATTERNS, conventions)):
+    sample_conventions = replace(conventions, may_be_misrounded=True)  # A sample cannot show that.
+    if not (types := _select_types(sample, TYPE_PATTERNS, sample_conventions)):
         return PossibleTypes()
     texts = _drop_null_texts(texts.unique())
     if len(texts) == 0:
@@ -199,7 +200,7 @@ def _find_exact_number(parts: list[PossibleTypes]) -> str | None:
 def _sample_long_texts(
     texts: pa.Array, types: frozenset[pa.DataType], conventions: Conventions
 ) -> frozenset[str]:
-    if pa.float64() not in types or conventions.is_json_number:
+    if pa.float64() not in types or conventions.may_be_misrounded:
         return frozenset()
     texts = texts.filter(pc.greater(pc.binary_length(texts), EXACT_DIGIT_COUNTS[pa.float64()] + 1))
     texts = texts.filter(match_texts(texts, r"-?\d+[.,]\d+"))
@@ -209,7 +210,7 @@ def _sample_long_texts(
 def _sample_version_texts(
     texts: pa.Array, types: frozenset[pa.DataType], conventions: Conventions
 ) -> frozenset[str] | None:
-    if pa.float64() not in types or conventions.is_json_number:
+    if pa.float64() not in types or conventions.may_be_misrounded:  # A JSON number is no version.
         return None
     if not all(_match_all(part, VERSION) for part in (texts.slice(0, SAMPLE_VALUE_COUNT), texts)):
         return None
@@ -337,7 +338,10 @@ def _fit_float64(texts: pa.Array, has_percentage: bool, conventions: Conventions
     # must not, because 1.000000000000000001 may be exact.
     long_texts = texts.filter(pc.greater(digit_counts, MAX_COMPARED_DIGIT_COUNT))
     values = cast_to_floats(
-        texts, pa.float64(), round_whole_numbers=False, is_json_number=conventions.is_json_number
+        texts,
+        pa.float64(),
+        round_whole_numbers=False,
+        may_be_misrounded=conventions.may_be_misrounded,
     )
     return values is not None and all(
         is_near_float64(number, len(number.as_tuple().digits))
