@@ -119,10 +119,11 @@ bool ClusterView::ApplyReport(ServerView& server, std::string_view report) {
   const bool is_large = tablet_ids.size() >= kMinLargeReportSize;
   for (const TabletId id : tablet_ids)
     max_reported_tablet_id_ = std::max(max_reported_tablet_id_, id);
-  const size_t old_inventory_size = server.inventory.size();
+  bool has_unchecked_replica = false;
   for (size_t index = kPrefetchDistance; const auto* status = reader.ReadStatus(); ++index) {
     if (is_large && !status->is_leader() && status->committed_configuration().index() == 0 &&
         server.inventory.try_emplace(TabletId(status->tablet_id()), status->added_index()).second) {
+      has_unchecked_replica = true;
       continue;
     }
     if (index < tablet_ids.size()) {
@@ -131,7 +132,7 @@ bool ClusterView::ApplyReport(ServerView& server, std::string_view report) {
     }
     ApplyReplicaStatus(server, *status);
   }
-  if (is_large && server.inventory.size() > old_inventory_size) {
+  if (has_unchecked_replica) {
     server.needs_inventory_check = true;
     changes_.inventory_server_ids.insert(server.id);
   }
@@ -290,7 +291,7 @@ void ClusterView::ApplyReplicaStatus(ServerView& server, const proto::ReplicaSta
   if (newer_configurations_.insert_or_assign(tablet_id, *std::move(configuration)).second) {
     newer_configuration_ids_.insert(tablet_id);
   }
-  changes_.tablet_ids.push_back(tablet_id);
+  changes_.has_newer_configuration = true;
 }
 
 void ClusterView::ClearInventory(ServerView& server) {

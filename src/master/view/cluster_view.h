@@ -108,7 +108,7 @@ struct TabletLeader {
 struct ClusterChanges {
   bool empty() const {
     return tablet_ids.empty() && !first_created_id && server_ids.empty() &&
-           inventory_server_ids.empty() && !has_space_changed;
+           inventory_server_ids.empty() && !has_space_changed && !has_newer_configuration;
   }
 
   std::vector<TabletId> tablet_ids;  // Removed, or with a new leader or configuration; may repeat.
@@ -120,6 +120,8 @@ struct ClusterChanges {
   bool has_server_changed = false;                 // In more than its space level.
   bool has_space_changed = false;      // A server's space level, utilization or inflated tablets.
   bool has_placement_changed = false;  // A tablet was created or removed, or has other members.
+  // One was reported. Its tablet is listed only when the catalog has it.
+  bool has_newer_configuration = false;
 };
 
 // Times are measured in the master's running time, which does not advance while its process is

@@ -5,6 +5,7 @@
 #include "master/ddl/garbage_collector.h"
 #include "master/ddl/rolling_ranges.h"
 #include "master/view/report_credit.h"
+#include "replication/replica_report.h"
 #include "unit/master/model/cluster_model.h"
 
 namespace nyala::master {
@@ -43,6 +44,33 @@ TEST_F(ClusterViewTest, SilentServerIsDeadAfterTheRepairDelay) {
   model_.ResumeServer(follower_id_);
   model_.AdvanceTime(100ms);
   EXPECT_EQ(GetState(follower_id_), ServerState::kLive);
+}
+
+TEST_F(ClusterViewTest, ReportOfManyCopiesCausesNoInventoryCheckAndNoVisitToTheirTablets) {
+  const TableId table_id = model_.CreateTable("shipments", 100);
+  const ServerId target_id = model_.AddServer();
+  view_.UpdateUnlistedReplicas(target_id);
+  replication::ReplicaReportWriter writer;
+  for (const TabletId tablet_id : model_.catalog.GetTable(table_id).tablet_ids) {
+    Configuration configuration = model_.GetConfiguration(tablet_id);
+    configuration.index = 5;
+    configuration.members.push_back({{target_id, 5}, Role::kLearner});
+    proto::ReplicaStatus status;
+    status.set_tablet_id(tablet_id.value());
+    status.set_added_index(5);
+    *status.mutable_committed_configuration() = ToProto(configuration);
+    writer.AddStatus(status);
+  }
+  proto::HeartbeatRequest heartbeat = model_.MakeHeartbeat(target_id);
+  heartbeat.set_replica_report(writer.Finish());
+  view_.TakeChanges();
+  ASSERT_TRUE(view_.ApplyHeartbeat(heartbeat));
+
+  EXPECT_FALSE(view_.FindServer(target_id)->needs_inventory_check);
+  EXPECT_EQ(view_.FindServer(target_id)->unlisted_ids.size(), 100);
+  const ClusterChanges changes = view_.TakeChanges();
+  EXPECT_TRUE(changes.has_newer_configuration);
+  EXPECT_TRUE(changes.tablet_ids.empty());
 }
 
 TEST(ClusterTimeTest, ServersOfOneMachineShareOneVote) {
