@@ -9,7 +9,7 @@ other way round: the import needs evidence for its reading.
 |---|---|---|
 | Stray quotes merged rows in a file with a quoted header, one column, a short row, another format of key, or in the header. With a wrong cell count, several lines counted as one rejected row. | Each of these asks for `--quoting`. A file that quotes all text is exempt only if it has another quoted cell, and never for ditto marks. | `1,"Room⏎12"` and a multi-line cell in a file of one column need `--quoting double`. An address line such as `12 Main St, Oslo` below numeric keys no longer does. |
 | A data row that named the key became the header | Any full row above the header asks for `--header-row`, unless it has the form of a title | `Created,today` above a header of two columns needs the option |
-| Without a key, the first row of a file without a header became the header | A number above like numbers asks for `--header-row`, unless another name is above digits | Columns named `1` and `2` beside a text column need the option. A file of nothing but words still loses that row. |
+| Without a key, the first row of a file without a header became the header | A number above like numbers asks for `--header-row`, unless another name is above digits | Columns named `1` and `2` beside a text column need the option. Without such a number, as in `SKU-1,Oslo`, that row is still lost. |
 | `Q1 Total` that did not add up was stored. So were `North,Total,450` and `Total Q1`, even if they did. | Every candidate is rejected, unless it has its own key or serial number, is part of a later total's sum, or has numbers that no selection of the rows above can give | `Dim Sum,12` and `Colgate Total,4` without such a number need `--total-rows keep` |
 | A repeated header in another letter case or order was stored, and the rows below it went to the wrong columns | Names are compared as elsewhere. Another order or other names stop the import. | The parts must be imported as separate files |
 | `1.1` and `1.10` became one float | `--create` asks for `--column` if all values may be versions, and one major number has both forms | Also for prices typed as `4.5` and `4.20` |

@@ -99,6 +99,11 @@ def test_first_row_of_a_file_without_a_header_is_not_lost(read_csv, text):
         read_csv(text, GENERATED_KEY)
 
 
+@pytest.mark.xfail(strict=True, reason="Only numbers and dates are compared with the rows below")
+def test_known_issue_first_row_of_codes_is_not_lost(read_csv):
+    test_first_row_of_a_file_without_a_header_is_not_lost(read_csv, "SKU-1,Oslo\nSKU-2,Rome\n")
+
+
 @pytest.mark.parametrize("header", ["city,2026", "city,2027-01-13", "city,q1"])
 def test_header_with_a_year_or_a_date_needs_no_option(read_csv, header):
     assert len(read_csv(f"{header}\nOslo,3\nBern,4\n", GENERATED_KEY)[0]) == 2

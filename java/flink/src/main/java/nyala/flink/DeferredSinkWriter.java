@@ -1,7 +1,6 @@
 package nyala.flink;
 
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -52,7 +51,8 @@ final class DeferredSinkWriter<T> implements CommittingSinkWriter<T, byte[]> {
     }
     Object[] row = sink.extractRow(record);
     if (!sink.isChangelog()) {
-      Arrays.setAll(row, index -> copyValue(row[index]));
+      // The program may reuse its record.
+      Arrays.setAll(row, index -> row[index] instanceof byte[] bytes ? bytes.clone() : row[index]);
     }
     changes.addChange(kind, row);
     if (updateReservation(changes.getByteCount()) > Runtime.getRuntime().maxMemory() / 3) {
@@ -142,17 +142,6 @@ final class DeferredSinkWriter<T> implements CommittingSinkWriter<T, byte[]> {
       throw new IllegalArgumentException(
           "table '" + sink.tableName + "' rejects a row: " + problem.get());
     }
-  }
-
-  /** The result is unaffected by a reuse of the record, and equal for equal column values. */
-  private static Object copyValue(Object value) {
-    if (value instanceof Integer || value instanceof Short || value instanceof Byte) {
-      return ((Number) value).longValue();
-    }
-    if (value instanceof BigDecimal number) {
-      return number.stripTrailingZeros();
-    }
-    return value instanceof byte[] bytes ? bytes.clone() : value;
   }
 
   /** Sets this subtask's share of the heap, and returns the sum of all shares. */

@@ -3,6 +3,7 @@ package nyala.flink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Serializable;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -107,7 +108,7 @@ record RowLayout(
   List<Object> extractKey(Object[] row) {
     Object[] key = new Object[keyIndexes.size()];
     for (int index = 0; index < key.length; index++) {
-      Object value = row[keyIndexes.get(index)];
+      Object value = normalizeValue(row[keyIndexes.get(index)]);
       key[index] = value instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : value;
     }
     return Arrays.asList(key);
@@ -123,8 +124,8 @@ record RowLayout(
     if (version == null) {
       return true;
     }
-    Object value = encodeText(version);
-    Object otherValue = encodeText(otherRow[versionIndex]);
+    Object value = normalizeValue(version);
+    Object otherValue = normalizeValue(otherRow[versionIndex]);
     if (value instanceof byte[] bytes && otherValue instanceof byte[] otherBytes) {
       return Arrays.compareUnsigned(bytes, otherBytes) < 0;
     }
@@ -133,8 +134,20 @@ record RowLayout(
         || ((Comparable<Object>) value).compareTo(otherValue) < 0;
   }
 
-  /** The table orders text by its UTF-8 bytes. */
-  private static Object encodeText(Object value) {
+  /**
+   * A DataStream may give one value in several classes. The table orders text by its UTF-8 bytes.
+   */
+  private static Object normalizeValue(Object value) {
+    if (value instanceof BigDecimal number) {
+      return number.stripTrailingZeros();
+    }
+    if (value instanceof Double || value instanceof Float) {
+      double number = ((Number) value).doubleValue();
+      return Double.isFinite(number) ? normalizeValue(new BigDecimal(number)) : value;
+    }
+    if (value instanceof Number number) {
+      return normalizeValue(BigDecimal.valueOf(number.longValue()));
+    }
     return value instanceof String text ? text.getBytes(UTF_8) : value;
   }
 
