@@ -38,7 +38,7 @@ Three alternating pairs of one build:
 **What remains,** estimated from a profile: the wake-up for each arriving request (6 us, which clients that send on the grid would save),
 heartbeats (6 us), and `epoll_ctl` after each read (2% of the profile, so persistent registration was not built). Frames are a third of the
 rest. One copyset for each server would need 4 frames in a round instead of about 32, and so save an estimated 15 to 20 us. That was not measured
-with rounds. Neither were wall clocks that differ, or real machines.
+with rounds. Neither were wall clocks that differ, or real machines; [round-alignment.md](round-alignment.md) has both.
 
 ## Second attempt
 

@@ -10,15 +10,22 @@ constexpr int kRecoveryTimeoutCount = 2;
 
 }  // namespace
 
-void StragglerTracker::SetTimeout(Duration timeout) {
-  timeout_ = std::clamp(timeout, kMinTimeout, kMaxTimeout);
+void StragglerTracker::SetTimeout(Duration timeout, Duration round_interval) {
+  has_rounds_ = round_interval > 0s;
+  timeout_ = std::clamp(timeout + round_interval, kMinTimeout, kMaxTimeout);
 }
 
 void StragglerTracker::RecordTimelyAnswer(ServerId server_id, MonotonicTime now) {
-  const auto found = mark_times_.find(server_id);
-  if (found != mark_times_.end() && now >= found->second + kRecoveryTimeoutCount * timeout_) {
-    mark_times_.erase(found);
-  }
+  const auto found = marks_.find(server_id);
+  if (found == marks_.end()) return;
+  found->second.has_timely_answer = true;
+  if (now >= found->second.time + kRecoveryTimeoutCount * timeout_) marks_.erase(found);
+}
+
+bool StragglerTracker::IsAwaited(ServerId server_id) const {
+  if (IsDegraded(server_id)) return false;
+  const auto found = marks_.empty() ? marks_.end() : marks_.find(server_id);
+  return found == marks_.end() || (has_rounds_ && found->second.has_timely_answer);
 }
 
 uint64_t StragglerTracker::BeginWait(TabletId tablet_id, MonotonicTime now) {
@@ -29,6 +36,14 @@ uint64_t StragglerTracker::BeginWait(TabletId tablet_id, MonotonicTime now) {
 void StragglerTracker::EndWait(uint64_t wait_id) {
   waits_.at(wait_id - first_wait_id_).has_ended = true;
   for (; !waits_.empty() && waits_.front().has_ended; waits_.pop_front()) ++first_wait_id_;
+}
+
+std::vector<TabletId> StragglerTracker::ListWaitingTablets() const {
+  std::vector<TabletId> tablet_ids;
+  for (const Wait& wait : waits_) {
+    if (!wait.has_ended) tablet_ids.push_back(wait.tablet_id);
+  }
+  return tablet_ids;
 }
 
 std::optional<MonotonicTime> StragglerTracker::GetDeadline() const {

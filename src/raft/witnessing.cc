@@ -38,7 +38,7 @@ void Group::UpdateWitnessing() {
       GetActiveConfiguration().HasLargeQuorum([&](size_t member_index) {
         const Progress& progress = leader_->progress[member_index];
         const ServerId server_id = progress.id.server_id;
-        return !stragglers.IsOverdue(server_id) &&
+        return stragglers.IsAwaited(server_id) &&
                (progress.id == self_ ||
                 (progress.state == Progress::State::kStreaming &&
                  progress.next_index > log_.last_index() && environment_.IsReachable(server_id)));
@@ -71,7 +71,7 @@ void Group::OnStragglerWaitExpired(uint64_t wait_id) {
       continue;
     }
     const ServerId server_id = progress.id.server_id;
-    if (!stragglers.IsOverdue(server_id)) environment_.CountEvent("straggler_timeouts_total");
+    if (stragglers.IsAwaited(server_id)) environment_.CountEvent("straggler_timeouts_total");
     stragglers.MarkOverdue(server_id, environment_.GetTime());
   }
 }

@@ -25,7 +25,11 @@ Duration GetMonitorInterval(Duration tick_interval) { return tick_interval * 3 /
 void Liveness::Tick() {
   const HostOptions& options = environment_.options;
   const MonotonicTime now = environment_.GetTime();
-  const Duration wall_time(environment_.runtime.clock.GetWallTimeNanos());
+  // A tick that follows the start of a round finds its heartbeats replaced by the round's frames.
+  const Duration wall_time = environment_.rounds.interval() > 0s
+                                 ? now.time_since_epoch() + environment_.rounds.clock_offset() -
+                                       options.rounds.step_interval
+                                 : Duration(environment_.runtime.clock.GetWallTimeNanos());
   DiscountLocalPause(now);
   loop_detector_.OnMessageReceived(now);
   last_poll_time_ = std::max(last_poll_time_, tick_timer_.deadline());
@@ -120,7 +124,7 @@ void Liveness::RunPeriodicChecks(MonotonicTime now) {
   traffic_periods_ <<= 1;
   traffic_periods_[0] = std::exchange(traffic_byte_count_, byte_count) != byte_count;
   ChooseMonitors();
-  environment_.rounds.UpdateMode(peers_.size());
+  environment_.rounds.UpdateMode(peers_.size(), typical_response_time_);
   UpdateClockBound(now);
   environment_.runtime.metrics.GetMetric("suspicion_timeout_milliseconds")
       .Set(std::max(loop_detector_.GetTimeout(), common_timeouts_.GetMaximum()) / 1ms);

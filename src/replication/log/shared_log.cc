@@ -47,8 +47,14 @@ void SharedLog::UpdateFileLimits() {
 wal::RecordLocation SharedLog::Append(std::string_view prefix, std::string_view body) {
   const wal::RecordLocation location = log_->Append({prefix, body});
   last_record_offset_ = location.offset;
-  callbacks_.schedule_flush();
+  RecordSyncDemand(environment_.rounds.IsWorkDeferrable());
   return location;
+}
+
+void SharedLog::RecordSyncDemand(bool is_deferrable) {
+  is_sync_urgent_ |= !is_deferrable;
+  if (is_deferrable && !HasSyncDemand()) first_deferrable_time_ = environment_.GetTime();
+  callbacks_.schedule_flush();
 }
 
 wal::RecordLocation SharedLog::AppendMessage(RecordType type,
@@ -121,14 +127,21 @@ void SharedLog::RunDueTasks() {
   }
 }
 
-void SharedLog::StartSync() {
-  if (requested_ticket_ == GetSyncTicket()) return;
-  if (const MonotonicTime time = environment_.rounds.earliest_sync_time();
-      environment_.GetTime() < time) {
-    // The flush follows the reading of the peers' entries.
-    if (!sync_timer_.is_pending()) sync_timer_.Start(time, [this] { callbacks_.schedule_flush(); });
-    return;
+void SharedLog::StartSync(bool may_defer) {
+  if (!HasSyncDemand()) return;
+  if (!is_sync_urgent_ && may_defer) {
+    const MonotonicTime time = *first_deferrable_time_ + environment_.rounds.GetSyncDelay();
+    if (environment_.GetTime() < time) {
+      // The flush follows the reading of the peers' entries.
+      if (!sync_timer_.is_pending()) {
+        sync_timer_.Start(time, [this] { callbacks_.schedule_flush(); });
+      }
+      return;
+    }
   }
+  is_sync_urgent_ = false;
+  first_deferrable_time_.reset();
+  sync_timer_.Cancel();
   if (IsSynced(requested_ticket_)) sync_start_time_ = environment_.GetTime();
   requested_ticket_ = GetSyncTicket();
   callbacks_.on_sync_starting();

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <utility>
 
 #include "absl/functional/function_ref.h"
@@ -56,7 +57,12 @@ class SharedLog {
 
   // Called by the host's flush.
   void RunDueTasks();
-  void StartSync();
+  // With `may_defer`, records that are all deferrable wait for RoundScheduler::GetSyncDelay().
+  void StartSync(bool may_defer);
+
+  // Makes the host's flush start a sync, as every append does but that of a witness record.
+  void RecordSyncDemand(bool is_deferrable);
+  bool HasSyncDemand() const { return is_sync_urgent_ || first_deferrable_time_; }
 
   // The synced position that other servers witness. Zero until this boot's first sync.
   wal::LogOffset GetPosition() const { return position_; }
@@ -86,6 +92,9 @@ class SharedLog {
   std::unique_ptr<wal::WriteAheadLog> log_;
   TailSummaryBuilder tail_;
   bool are_records_redundant_ = false;
+  // These two describe the records since the last request for a sync.
+  bool is_sync_urgent_ = false;
+  std::optional<MonotonicTime> first_deferrable_time_;
   wal::LogOffset outdated_end_offset_ = 0;
   wal::LogOffset last_record_offset_ = 0;
   wal::LogOffset requested_ticket_ = 0;

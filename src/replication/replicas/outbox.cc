@@ -1,5 +1,8 @@
 #include "replication/replicas/outbox.h"
 
+#include <algorithm>
+#include <iterator>
+
 #include "replication/replicas/replica_set.h"
 
 namespace nyala::replication {
@@ -22,11 +25,21 @@ void Outbox::SendAfterWitnessing(ServerId server_id, const MessageHeader& header
   const wal::LogOffset ticket = log_.GetSyncTicket();
   // The position that covers an unsynced ticket has yet to be sent, and so checks the boot too.
   const uint64_t boot_check = log_.IsSynced(ticket) ? publisher_.RequestBootCheck() : 0;
-  unwitnessed_messages_.push_back({ticket, server_id, header, message, boot_check});
+  unwitnessed_messages_.push_back(
+      {ticket, server_id, header, message, boot_check, !rounds_.IsWorkDeferrable()});
+  CountUnwitnessedMessage(unwitnessed_messages_.back(), 1);
   replicas_.ScheduleFlush();
 }
 
+void Outbox::CountUnwitnessedMessage(const HeldMessage& held, int change) {
+  if (held.is_urgent) urgent_message_count_ += change;
+  if (std::holds_alternative<raft::VoteGrant>(held.message)) vote_count_ += change;
+}
+
 void Outbox::DropMessagesTo(ServerId server_id) {
+  for (const HeldMessage& held : unwitnessed_messages_) {
+    if (held.server_id == server_id) CountUnwitnessedMessage(held, -1);
+  }
   for (std::deque<HeldMessage>* messages : {&messages_, &unwitnessed_messages_}) {
     std::erase_if(*messages, [&](const HeldMessage& held) { return held.server_id == server_id; });
   }
@@ -46,6 +59,17 @@ const Replica* Outbox::FindLocalRecipient(size_t message_index) const {
   return held.server_id == self_id_ ? replicas_.FindReplica(held.header.tablet_id) : nullptr;
 }
 
+void Outbox::RequestWitnessing() {
+  const auto unsynced = std::ranges::partition_point(
+      unwitnessed_messages_, [&](const HeldMessage& held) { return log_.IsSynced(held.ticket); });
+  if (unsynced == unwitnessed_messages_.begin()) return;
+  const bool is_urgent = urgent_message_count_ > 0;
+  // The leader that a vote replaces may have been among the fastest witnesses.
+  if (vote_count_ > 0 || (is_urgent && rounds_.interval() == 0s))
+    return publisher_.PublishPosition();
+  publisher_.PublishToFastestQuorum(std::prev(unsynced)->ticket, /*is_deferrable=*/!is_urgent);
+}
+
 void Outbox::ReleaseDueMessages() {
   for (; !messages_.empty() && log_.IsSynced(messages_.front().ticket); messages_.pop_front()) {
     if (const Replica* replica = FindLocalRecipient(2 * kPrefetchDistance))
@@ -58,8 +82,12 @@ void Outbox::ReleaseDueMessages() {
         publisher_.HasPassedBootCheck(messages.front().boot_check)) {
       SendMessage(messages.front());
     } else if (messages.size() <= kMaxUnwitnessedCount) {
-      if (log_.IsSynced(messages.front().ticket)) publisher_.PublishPosition();
-      return;
+      return RequestWitnessing();
+    }
+    CountUnwitnessedMessage(messages.front(), -1);
+    // A witnessed vote may release the writes of a failover.
+    if (std::holds_alternative<raft::VoteGrant>(messages.front().message)) {
+      rounds_.set_urgent_work(true);
     }
   }
 }

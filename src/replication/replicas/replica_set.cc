@@ -48,7 +48,7 @@ ReplicaSet::ReplicaSet(const ReplicaDependencies& dependencies, Callbacks callba
       environment_(dependencies.environment),
       callbacks_(std::move(callbacks)),
       outbox_(dependencies.server_state.server_id(), dependencies.log, dependencies.publisher,
-              *this),
+              environment_.rounds, *this),
       checkpointer_(dependencies, *this),
       deadline_timer_(environment_.runtime.executor),
       straggler_timer_(environment_.runtime.executor),
@@ -259,6 +259,13 @@ void ReplicaSet::OnServerDown(ServerId server_id) {
 
 void ReplicaSet::OnServerSuspected(ServerId server_id) {
   stragglers_.MarkOverdue(server_id, environment_.GetTime());
+  if (environment_.rounds.interval() > 0s) {
+    // The open waits would last for another round.
+    environment_.rounds.set_urgent_work(true);
+    for (const TabletId tablet_id : stragglers_.ListWaitingTablets()) {
+      if (HostedReplica* replica = FindReplica(tablet_id)) replica->GetGroupForInput();
+    }
+  }
   failover_scheduler_.OnServerSuspected(server_id);
 }
 
@@ -333,6 +340,7 @@ void ReplicaSet::Flush() {
     outbox_.ReleaseDueMessages();
   } while (!scheduled_tablet_ids_.empty());
   dependencies_.transport.SyncAndFlush();
+  environment_.rounds.set_urgent_work(false);
   ScheduleDeadlineTimer();
   UpdateStragglerTimer();
   is_flush_scheduled_ = was_flush_scheduled;
@@ -413,8 +421,9 @@ void ReplicaSet::ScheduleDeadlineTimer() {
 }
 
 void ReplicaSet::UpdateStragglerTimer() {
-  stragglers_.SetTimeout(kStragglerResponseTimeCount *
-                         dependencies_.liveness.typical_response_time());
+  stragglers_.SetTimeout(
+      kStragglerResponseTimeCount * dependencies_.liveness.typical_response_time(),
+      environment_.rounds.interval());
   const std::optional<MonotonicTime> deadline = stragglers_.GetDeadline();
   if (!deadline) return straggler_timer_.Cancel();
   if (straggler_timer_.is_pending()) return;

@@ -17,6 +17,7 @@ struct FrameHeader {
   static constexpr uint32_t kHasTraffic = 32;
   static constexpr uint32_t kIsSaturated = 1024;
   static constexpr uint32_t kIsOutOfService = 2048;
+  static constexpr uint32_t kIsDeferrable = 8192;  // See RoundScheduler.
 
   uint16_t flags = 0;
   uint8_t channel = 0;

@@ -21,6 +21,19 @@ constexpr double kMinBusyPercent = 15;
 
 uint64_t ToNanos(MonotonicTime time) { return time.time_since_epoch().count(); }
 
+// Acknowledgements and commit indexes cause no sync. Elections and copies never wait for one.
+bool IsDeferrable(const raft::Message& message, const RoundScheduler& rounds) {
+  const auto* append = std::get_if<raft::AppendRequest>(&message);
+  if (append != nullptr && append->entries.empty()) return true;
+  if (append != nullptr || std::holds_alternative<raft::WitnessRequest>(message) ||
+      std::holds_alternative<raft::ConfirmRequest>(message)) {
+    return rounds.IsWorkDeferrable();
+  }
+  return std::holds_alternative<raft::AppendAck>(message) ||
+         std::holds_alternative<raft::ConfirmAck>(message) ||
+         std::holds_alternative<raft::WitnessAck>(message);
+}
+
 ReceivedFrame DecodeFrame(const FrameHeader& header, MonotonicTime now) {
   ReceivedFrame frame{
       .arrival_time = now,
@@ -252,9 +265,11 @@ void PeerConnection::OnFrame(const SharedBuffer& body) {
   if (channel == Channel::kRaft && !payload.empty()) {
     last_raft_frame_time_nanos_ = header.send_time_nanos;
   }
-  const bool is_valid = channel == Channel::kRaft
-                            ? payload.empty() || DeliverRaftMessages(body.Slice(payload))
-                            : transport_.DeliverControlMessage(server_id_, channel, payload);
+  const bool is_valid =
+      channel == Channel::kRaft
+          ? payload.empty() || DeliverRaftMessages(body.Slice(payload),
+                                                   (header.flags & FrameHeader::kIsDeferrable) != 0)
+          : transport_.DeliverControlMessage(server_id_, channel, payload);
   if (!is_valid) return Disconnect(false);
   if (session_ && header.synced_bytes > session_->credited_bytes) {
     session_->credited_bytes = header.synced_bytes;
@@ -263,13 +278,21 @@ void PeerConnection::OnFrame(const SharedBuffer& body) {
   }
 }
 
-bool PeerConnection::DeliverRaftMessages(SharedBuffer messages) {
+bool PeerConnection::DeliverRaftMessages(SharedBuffer messages, bool is_deferrable) {
   session_->received_bytes += messages.size();
+  bool is_valid = true;
+  const auto deliver = [&] {
+    is_valid = transport_.callbacks_.on_raft_messages(server_id_, std::move(messages));
+  };
   if (!are_raft_messages_enabled_) {
     has_dropped_messages_ = true;
-  } else if (!transport_.callbacks_.on_raft_messages(server_id_, std::move(messages))) {
-    return false;
+  } else if (is_deferrable) {
+    environment_.rounds.RunDeferrableWork(deliver);
+  } else {
+    environment_.rounds.set_urgent_work(true);
+    deliver();
   }
+  if (!is_valid) return false;
   session_->unsynced_receipts.emplace_back(transport_.log_.GetSyncTicket(),
                                            session_->received_bytes);
   return true;
@@ -286,6 +309,7 @@ void PeerConnection::Send(const MessageHeader& header, const raft::Message& mess
     return;
   }
   session_->outgoing.Write(header, message);
+  session_->is_deferrable &= IsDeferrable(message, environment_.rounds);
   session_->has_only_appends &= std::holds_alternative<raft::AppendRequest>(message);
   if (session_->outgoing.size() >= kTargetFrameBytes) QueueRaftFrame();
 }
@@ -338,6 +362,7 @@ void PeerConnection::QueueFrame(Channel channel, std::vector<SharedBuffer> piece
   if (transport_.IsLoopSaturated()) header.flags |= FrameHeader::kIsSaturated;
   if (transport_.is_out_of_service_) header.flags |= FrameHeader::kIsOutOfService;
   if (transport_.is_disk_full_) header.flags |= FrameHeader::kIsDiskFull;
+  if (std::exchange(session_->is_deferrable, true)) header.flags |= FrameHeader::kIsDeferrable;
   if (is_referenced()) header.flags |= FrameHeader::kNeedsConnection;
   std::string prefix;
   AppendFixed(prefix, header);

@@ -104,6 +104,7 @@ class PeerConnection {
   struct Session {
     MessageWriter outgoing;
     bool has_only_appends = true;  // In `outgoing`.
+    bool is_deferrable = true;     // Likewise.
     // Flow control, in cumulative message bytes.
     uint64_t sent_bytes = 0;
     uint64_t credited_bytes = 0;
@@ -129,7 +130,7 @@ class PeerConnection {
   void BeginSession(const proto::PeerHello& hello);
   void OnHello(const SharedBuffer& body);
   void OnFrame(const SharedBuffer& body);
-  bool DeliverRaftMessages(SharedBuffer messages);
+  bool DeliverRaftMessages(SharedBuffer messages, bool is_deferrable);
   void QueueRaftFrame();
   void QueueFrame(Channel channel, std::vector<SharedBuffer> pieces);
 

@@ -179,7 +179,7 @@ void PeerTransport::SyncAndFlush() {
     next_urgent_round_time_ = now + interval / kUrgentRoundsPerInterval;
     if (round_->is_full) next_full_round_time_ = now + interval;
     if (std::exchange(is_sync_urgent_, false) || round_->is_full) {
-      log_.StartSync();
+      log_.StartSync(/*may_defer=*/interval == 0s);
       round_->ticket = log_.GetSyncTicket();
       round_->deadline +=
           interval / (round_->is_full ? kSyncWaitDivisor : kUrgentRoundsPerInterval);
@@ -190,7 +190,9 @@ void PeerTransport::SyncAndFlush() {
     const Round round = *std::exchange(round_, std::nullopt);
     FlushConnections(urgent_server_ids_);
     if (round.is_full) next_work_time = FlushDueConnections(now);
-    if (round.ticket != log_.GetSyncTicket()) next_work_time = now;
+    // A witness record has no ticket.
+    const bool needs_paced_sync = frame_pacer_.GetInterval() > 0s && log_.HasSyncDemand();
+    if (round.ticket != log_.GetSyncTicket() || needs_paced_sync) next_work_time = now;
   }
   if (next_work_time == MonotonicTime::max()) return flush_timer_.Cancel();
   const MonotonicTime deadline =

@@ -1,6 +1,7 @@
 #include "replication/witness/position_publisher.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -21,6 +22,10 @@ constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kCallTimeout = 5s;
 // A second call lets a new position pass one that waits for the witness's sync.
 constexpr int kMaxOpenCallCount = 2;
+// After this multiple of the median witness's mean latency, a call is repeated at another witness.
+constexpr int kHedgeDelayPerLatency = 2;
+constexpr Duration kMinHedgeDelay = 2ms;
+constexpr int kLatencySampleCount = 4;  // The time constant of Link::mean_latency.
 
 }  // namespace
 
@@ -149,8 +154,8 @@ absl::btree_set<ServerId> PositionPublisher::ListLateWitnesses(Duration delay) c
   const MonotonicTime max_call_time = environment_.GetTime() - delay;
   absl::btree_set<ServerId> witness_ids;
   for (const auto& [witness_id, link] : links_) {
-    const bool has_open_call = link->open_call_count + link->open_check_count > 0;
-    if (link->failure_start_time || (has_open_call && link->wait_start_time <= max_call_time)) {
+    if (link->failure_start_time ||
+        (link->has_open_call() && link->wait_start_time <= max_call_time)) {
       witness_ids.insert(witness_id);
     }
   }
@@ -269,7 +274,10 @@ bool PositionPublisher::HasReconfirmation() const {
 void PositionPublisher::Tick() {
   CheckForSuspension();
   const MonotonicTime now = environment_.GetTime();
-  tick_timer_.Start(now + kTickInterval, [this] { Tick(); });
+  // Its calls then share the wake-ups and syncs of a round.
+  tick_timer_.Start(
+      environment_.rounds.GetNextStartTime(now + kTickInterval - environment_.rounds.interval()),
+      [this] { Tick(); });
   for (const auto& [witness_id, link] : links_) {
     if (now - link->last_call_time >= kRepetitionInterval) link->sent_offset = 0;
   }
@@ -278,26 +286,77 @@ void PositionPublisher::Tick() {
     updated.set_spans_kernels(true);
     server_state_.SetWitnessConfiguration(std::move(updated));
   }
-  PublishPosition();
+  PublishPosition(/*is_deferrable=*/environment_.rounds.interval() > 0s);
   UpdateWitnessedOffset();
   ReportSilentWitnesses();
 }
 
-void PositionPublisher::PublishPosition() {
+void PositionPublisher::PublishPosition(bool is_deferrable) {
   for (const auto& [witness_id, link] : links_) {
-    const bool is_due =
-        link->sent_offset < GetPosition()
-            ? link->open_call_count < kMaxOpenCallCount
-            : link->sent_check < requested_check_ && link->open_check_count < kMaxOpenCallCount;
-    if (is_due && (!link->failure_start_time ||
-                   environment_.GetTime() - link->last_call_time >= kRetryInterval)) {
-      CallWitness(witness_id, *link);
-    }
+    if (IsCallDue(*link, GetPosition())) CallWitness(witness_id, *link, is_deferrable);
   }
 }
 
+bool PositionPublisher::IsCallDue(const Link& link, wal::LogOffset min_offset) const {
+  const int open_count =
+      link.sent_offset < GetPosition() ? link.open_call_count : link.open_check_count;
+  return (link.sent_offset < std::min(min_offset, GetPosition()) ||
+          link.sent_check < requested_check_) &&
+         open_count < kMaxOpenCallCount &&
+         (!link.failure_start_time ||
+          environment_.GetTime() - link.last_call_time >= kRetryInterval);
+}
+
+// Those that already have the request come first, and those whose last call has failed come last.
+std::vector<ServerId> PositionPublisher::RankWitnesses() const {
+  std::vector<ServerId> witness_ids;
+  for (const auto& [witness_id, link] : links_) witness_ids.push_back(witness_id);
+  std::ranges::sort(witness_ids, {}, [&](ServerId witness_id) {
+    const Link& link = *links_.at(witness_id);
+    return std::tuple(link.failure_start_time.has_value(),
+                      link.sent_offset < requested_offset_ || link.sent_check < requested_check_,
+                      link.mean_latency, witness_id);
+  });
+  return witness_ids;
+}
+
+Duration PositionPublisher::GetHedgeDelay() const {
+  absl::InlinedVector<Duration, 8> latencies;
+  for (const auto& [witness_id, link] : links_) latencies.push_back(link->mean_latency);
+  if (latencies.empty()) return kMinHedgeDelay;
+  std::ranges::sort(latencies);
+  return std::max(kMinHedgeDelay, kHedgeDelayPerLatency * latencies[latencies.size() / 2]);
+}
+
+// Only calls that may still be answered in time count towards the quorum.
+void PositionPublisher::PublishToFastestQuorum(wal::LogOffset ticket, bool is_deferrable) {
+  requested_offset_ = std::max(requested_offset_, ticket + 1);
+  const MonotonicTime now = environment_.GetTime();
+  const Duration hedge_delay = GetHedgeDelay();
+  const std::vector<ServerId> witness_ids = RankWitnesses();
+  absl::btree_set<ServerId> unused_ids(witness_ids.begin(), witness_ids.end());
+  MonotonicTime hedge_time = MonotonicTime::max();
+  for (const ServerId witness_id : witness_ids) {
+    Link& link = *links_.at(witness_id);
+    const bool has_answered =
+        link.answered_offset >= requested_offset_ && link.answered_check >= requested_check_;
+    if (!has_answered) {
+      if (link.has_open_call() && now >= link.wait_start_time + hedge_delay) continue;
+      if (IsCallDue(link, requested_offset_)) CallWitness(witness_id, link, is_deferrable);
+      if (link.failure_start_time || !link.has_open_call()) continue;
+      hedge_time = std::min(hedge_time, link.wait_start_time + hedge_delay);
+    }
+    unused_ids.erase(witness_id);
+    if (HasQuorumWithout(unused_ids)) break;
+  }
+  // Progress makes the caller repeat its request.
+  if (hedge_time == MonotonicTime::max()) return hedge_timer_.Cancel();
+  if (hedge_timer_.is_pending() && hedge_timer_.deadline() == hedge_time) return;
+  hedge_timer_.Start(hedge_time, [this] { callbacks_.on_progress(); });
+}
+
 // The call names no server, so that a new server at the address can identify itself.
-void PositionPublisher::CallWitness(ServerId witness_id, Link& link) {
+void PositionPublisher::CallWitness(ServerId witness_id, Link& link, bool is_deferrable) {
   environment_.runtime.metrics.CountEvent("witness_calls_total");
   proto::WitnessRequest request;
   request.set_sender_id(server_state_.server_id().value());
@@ -306,6 +365,7 @@ void PositionPublisher::CallWitness(ServerId witness_id, Link& link) {
     request.set_tablet_server_address(environment_.options.advertised_address);
   }
   *request.mutable_boot_history() = server_state_.GetBootHistory();
+  request.set_is_deferrable(is_deferrable);
   // A new server has just reached a master, and may not know of the other machines yet.
   request.set_needs_wall_time(request.boot_history().positions_size() > 1 &&
                               environment_.hybrid_clock.estimator().NeedsFallback());
@@ -314,7 +374,7 @@ void PositionPublisher::CallWitness(ServerId witness_id, Link& link) {
   request.mutable_boot_history()->mutable_positions()->rbegin()->set_offset(link.sent_offset);
   link.sent_check = requested_check_;
   link.last_call_time = environment_.GetTime();
-  if (link.open_call_count + link.open_check_count == 0) link.wait_start_time = link.last_call_time;
+  if (!link.has_open_call()) link.wait_start_time = link.last_call_time;
   ++open_count;
   environment_.rpc_client.Call<proto::WitnessResponse>(
       {.address = server_state_.GetAddress(witness_id),
@@ -322,7 +382,7 @@ void PositionPublisher::CallWitness(ServerId witness_id, Link& link) {
        .timeout = kCallTimeout},
       proto::METHOD_WITNESS, request, {},
       [this, witness_id, &open_count, offset = link.sent_offset, check = link.sent_check,
-       link = links_.at(witness_id),
+       link = links_.at(witness_id), call_time = link.last_call_time,
        was_confirmed = server_state_.is_boot_confirmed()](const auto& reply) {
         --open_count;
         const MonotonicTime now = environment_.GetTime();
@@ -330,6 +390,7 @@ void PositionPublisher::CallWitness(ServerId witness_id, Link& link) {
         if (reply.ok() && AcceptResponse(witness_id, *link, reply->message, was_confirmed)) {
           link->answered_offset = std::max(link->answered_offset, offset);
           link->answered_check = std::max(link->answered_check, check);
+          link->mean_latency += (now - call_time - link->mean_latency) / kLatencySampleCount;
           link->last_answer_time = now;
           link->failure_start_time.reset();
           link->site = {reply->message.location(), reply->message.machine_id()};
@@ -424,6 +485,7 @@ uint64_t PositionPublisher::GetQuorumValue(uint64_t Link::*answer) const {
 
 void PositionPublisher::UpdateWitnessedOffset() {
   if (resumption_ && HasReconfirmation()) resumption_.reset();
+  hedge_timer_.Cancel();
   callbacks_.on_progress();
   if (!server_state_.is_boot_confirmed() || resumption_) return;
   server_state_.AdvanceWitnessedOffset(

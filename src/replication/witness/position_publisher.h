@@ -79,7 +79,12 @@ class PositionPublisher {
 
   // Calls the witnesses that lack the synced position or a check, now instead of with the next
   // tick.
-  void PublishPosition();
+  void PublishPosition(bool is_deferrable = false);
+
+  // Has `ticket`, which is synced, and the requested checks witnessed with few calls.
+  // Further witnesses are called once one is late. The caller repeats this after each
+  // `on_progress`. See journal/decisions/witness-calls.md.
+  void PublishToFastestQuorum(wal::LogOffset ticket, bool is_deferrable);
 
   // Counts the quorums again, now instead of with the next answer or tick.
   void UpdateWitnessedOffset();
@@ -123,6 +128,8 @@ class PositionPublisher {
 
  private:
   struct Link {
+    bool has_open_call() const { return open_call_count + open_check_count > 0; }
+
     uint64_t sent_offset = 0;
     uint64_t answered_offset = 0;
     uint64_t sent_check = 0;
@@ -131,6 +138,7 @@ class PositionPublisher {
     int open_check_count = 0;  // Calls that repeat a position. They must not delay a new one.
     MonotonicTime last_call_time;
     MonotonicTime wait_start_time;  // Calls have been open since then, and none has ended.
+    Duration mean_latency{};        // Of the answered calls.
     std::optional<MonotonicTime> last_answer_time;
     std::optional<MonotonicTime> failure_start_time;
     std::optional<Duration> clock_offset;  // Of the last answer, if it counts; see ClockEstimator.
@@ -169,7 +177,10 @@ class PositionPublisher {
   std::string DescribeSilentWitnesses() const;
   void ReportSilentWitnesses();
   void Tick();
-  void CallWitness(ServerId witness_id, Link& link);
+  bool IsCallDue(const Link& link, wal::LogOffset min_offset) const;
+  std::vector<ServerId> RankWitnesses() const;
+  Duration GetHedgeDelay() const;
+  void CallWitness(ServerId witness_id, Link& link, bool is_deferrable);
   bool IsSuccessor(ServerId responder_id, ServerId witness_id) const;
   bool AcceptResponse(ServerId witness_id, Link& link, const proto::WitnessResponse& response,
                       bool was_confirmed);
@@ -185,13 +196,15 @@ class PositionPublisher {
   std::vector<ServerId> draining_server_ids_;
   std::vector<ServerId> drained_server_ids_;
   wal::LogOffset configuration_ticket_ = 0;
-  MemberList replaced_members_;  // By the last completed change.
+  MemberList replaced_members_;          // By the last completed change.
+  wal::LogOffset requested_offset_ = 0;  // By PublishToFastestQuorum().
   uint64_t requested_check_ = 0;
   uint64_t passed_check_ = 0;
   bool has_reported_lost_quorum_ = false;
   SuspensionDetector suspension_detector_;
   std::optional<Resumption> resumption_;
   Timer tick_timer_;
+  Timer hedge_timer_{environment_.runtime.executor};
 };
 
 }  // namespace nyala::replication

@@ -87,10 +87,12 @@ proto::HistoryCheckResult WitnessService::RecordPosition(const proto::WitnessReq
   *host_record.add_witness_records() = record;
   log_.AppendWitnessRecord(host_record);
   end_offsets_[server_id] = end_offset_ = log_.file_log().GetAppendedOffset();
-  if (!std::exchange(is_sync_scheduled_, true)) {
+  if (request.is_deferrable()) {
+    log_.RecordSyncDemand(/*is_deferrable=*/true);
+  } else if (!std::exchange(is_sync_scheduled_, true)) {
     environment_.runtime.executor.RunAfterIo([this] {
       is_sync_scheduled_ = false;
-      log_.StartSync();
+      log_.StartSync(/*may_defer=*/false);
       log_.file_log().RequestSync();
     });
   }

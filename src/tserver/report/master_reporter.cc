@@ -33,13 +33,15 @@ rpc::RpcClientOptions MakeRpcOptions(Duration heartbeat_interval) {
 }
 
 void ObserveMasterClock(const proto::HeartbeatResponse& response, const Clock& clock,
-                        replication::HybridClock& hybrid_clock) {
+                        replication::Host& host) {
+  replication::HybridClock& hybrid_clock = host.GetHybridClock();
   hybrid_clock.ObserveTimestamp(response.timestamp());
   const Duration now = clock.GetMonotonicTime().time_since_epoch();
   const proto::ClockEstimate& estimate = response.clock_estimate();
   if (estimate.time() != 0) {
     hybrid_clock.estimator().SetMasterEstimate(
         {Duration(estimate.time()) - now, Duration(estimate.max_time()) - now});
+    host.GetRoundScheduler().RecordMasterClock(Duration(estimate.time()) - now);
   } else if (!response.has_clock_estimate()) {
     hybrid_clock.estimator().SetUnconfirmedOffset(Duration(clock.GetWallTimeNanos()) - now);
   }
@@ -319,7 +321,7 @@ void MasterReporter::OnResponse(Link& link, const proto::HeartbeatResponse& resp
   if (link.state == Link::State::kFailed) {
     runtime_.logger.LogInfo("Master %s accepts heartbeats", link.address);
   }
-  ObserveMasterClock(response, runtime_.clock, host_.GetHybridClock());
+  ObserveMasterClock(response, runtime_.clock, host_);
   host_.RaiseFeatureLevel(response.feature_level());
   host_.RaiseMasterEpoch(response.master_epoch());
   if (response.is_cluster_healthy()) quarantine_cleaner_.OnClusterHealthy(link.address);

@@ -13,6 +13,7 @@ namespace {
 constexpr int kServerCount = 10;
 constexpr int kTabletCount = 300;
 constexpr int kBatchRowCount = 30;
+constexpr int kRoundsPerSecond = 40;
 
 class WriteRoundTest : public SimulatedClusterFixture {
  protected:
@@ -22,14 +23,15 @@ class WriteRoundTest : public SimulatedClusterFixture {
     SimulatedClusterFixture::SetUp();
     CreateTable(DefineHashTable(kTabletCount), MakePairs(0, 10 * kTabletCount));
     for (int index = 0; index < 30; ++index) writers_.push_back(&OpenOtherClient());
+    for (const auto& node : world().nodes()) {
+      if (absl::StartsWith(node->name(), "tserver")) servers_.push_back(node.get());
+    }
     world().RunFor(5s);
   }
 
   int64_t SumCounter(std::string_view name) {
     int64_t sum = 0;
-    for (const auto& node : world().nodes()) {
-      if (absl::StartsWith(node->name(), "tserver")) sum += node->metrics().GetMetric(name).value();
-    }
+    for (auto* server : servers_) sum += server->metrics().GetMetric(name).value();
     return sum;
   }
 
@@ -60,6 +62,14 @@ class WriteRoundTest : public SimulatedClusterFixture {
     ASSERT_TRUE(world().RunUntil([&] { return pending_count_ == 0; }));
   }
 
+  // Returns the increase of a counter for each server and round, during the next two seconds.
+  double MeasureCountPerRound(std::string_view name) {
+    const int64_t count = SumCounter(name);
+    world().RunFor(2s);
+    return static_cast<double>(SumCounter(name) - count) / (2 * kRoundsPerSecond * kServerCount);
+  }
+
+  std::vector<simulation::SimulatedNode*> servers_;
   std::vector<TestClient*> writers_;
   int64_t next_id_ = 0;
   int pending_count_ = 0;
@@ -85,6 +95,61 @@ TEST_F(WriteRoundTest, LoadedServersShareSyncsAndGetsDoNotWaitForRounds) {
   StartWrite(*writers_[0]);
   WaitForWrites();
   EXPECT_EQ(SumCounter("write_rounds_total"), final_round_count);
+}
+
+TEST_F(WriteRoundTest, RoundHasOneSyncDespiteClockSkewAndNetworkDelay) {
+  for (int index = 0; index < kServerCount; ++index) {
+    servers_[index]->clock().SetWallSkew(index * 7ms);
+  }
+  world().network().options().min_latency = 700us;
+  world().network().options().max_latency = 2500us;
+  StartOpenLoop(8s, 4ms);
+  world().RunFor(5s);
+  EXPECT_LE(MeasureCountPerRound("wal_syncs_total"), 1.5);
+}
+
+TEST_F(WriteRoundTest, EntriesReplaceTheHeartbeatsAtTheStartOfARound) {
+  StartOpenLoop(5s, 4ms);
+  world().RunFor(2s);
+  // Entries and acknowledgements for each peer, and one heartbeat for each of three monitors.
+  EXPECT_LE(MeasureCountPerRound("peer_frames_sent_total"), 2 * (kServerCount - 1) + 3 + 1);
+}
+
+TEST_F(WriteRoundTest, SlowFollowerCostsOneQuorumOfWitnessCallsPerRound) {
+  for (const auto& node : world().nodes()) {
+    world().network().SetLinkDelay(servers_[0]->name(), node->name(), 150ms);
+  }
+  StartOpenLoop(9s, 4ms);
+  world().RunFor(4s);
+  ASSERT_EQ(SumCounter("server_is_degraded"), 1);
+  max_latency_ = {};
+  EXPECT_LE(MeasureCountPerRound("witness_calls_total"), 3.6);
+  EXPECT_LE(MeasureCountPerRound("wal_syncs_total"), 2.5);
+  EXPECT_LE(max_latency_, 80ms);
+}
+
+TEST_F(WriteRoundTest, ShortPausesCauseFewWitnessCalls) {
+  StartOpenLoop(6s, 4ms);
+  world().RunFor(2s);
+  for (int index = 0; index < 60; ++index) {
+    simulation::SimulatedNode* server = servers_[index % kServerCount];
+    world().events().ScheduleAfter(index * 53ms, [server] { server->Pause(); });
+    world().events().ScheduleAfter(index * 53ms + 30ms, [server] { server->Resume(); });
+  }
+  world().RunFor(1s);
+  // The periodic publication makes 0.25 calls per round.
+  EXPECT_LE(MeasureCountPerRound("witness_calls_total"), 0.5);
+}
+
+TEST_F(WriteRoundTest, UrgentWritesDoNotWaitForSharedSyncs) {
+  StartOpenLoop(5s, 4ms);
+  world().RunFor(2s);
+  constexpr int kWriteCount = 200;
+  const Duration start_time = world().now();
+  for (int id = 0; id < kWriteCount; ++id) {
+    ASSERT_THAT(client().Write(Operation::kUpsert, {{id, id}}).status, IsOk());
+  }
+  EXPECT_LE((world().now() - start_time) / kWriteCount, 4ms);
 }
 
 TEST_F(WriteRoundTest, LightLoadHasNoRounds) {

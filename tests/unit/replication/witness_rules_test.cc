@@ -210,6 +210,20 @@ TEST(StragglerTrackerTest, OneFrameOfTimelyAnswersLeavesAServerOverdue) {
   EXPECT_FALSE(tracker.IsOverdue(server_id));
 }
 
+TEST(StragglerTrackerTest, WithRoundsOneTimelyAnswerMakesAnOverdueServerAwaited) {
+  raft::StragglerTracker tracker;
+  const ServerId server_id(1);
+  const MonotonicTime now;
+  tracker.MarkOverdue(server_id, now);
+  EXPECT_FALSE(tracker.IsAwaited(server_id));
+  tracker.RecordTimelyAnswer(server_id, now + 1ms);
+  EXPECT_FALSE(tracker.IsAwaited(server_id));
+  tracker.SetTimeout(5ms, /*round_interval=*/25ms);
+  EXPECT_TRUE(tracker.IsAwaited(server_id));
+  tracker.MarkOverdue(server_id, now + 2ms);
+  EXPECT_FALSE(tracker.IsAwaited(server_id));
+}
+
 TEST(StragglerTrackerTest, DegradedServerStaysOverdue) {
   raft::StragglerTracker tracker;
   const ServerId server_id(1);
@@ -217,6 +231,7 @@ TEST(StragglerTrackerTest, DegradedServerStaysOverdue) {
   tracker.SetDegradationCheck([&](ServerId /*server_id*/) { return is_degraded; });
   tracker.RecordTimelyAnswer(server_id, MonotonicTime(1h));
   EXPECT_TRUE(tracker.IsOverdue(server_id));
+  EXPECT_FALSE(tracker.IsAwaited(server_id));
   is_degraded = false;
   tracker.RecordTimelyAnswer(server_id, MonotonicTime(1h));
   EXPECT_FALSE(tracker.IsOverdue(server_id));
