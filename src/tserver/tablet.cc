@@ -38,6 +38,8 @@ absl::StatusOr<std::unique_ptr<Tablet>> Tablet::Restore(ServerContext& context,
       snapshot.extents.empty() &&
       (tablet->is_sealed() || tablet->lifecycle_ == TabletLifecycle::kReleased);
   NYALA_ASSIGN_OR_RETURN(tablet->table_, context.tables.InternTable(state->table));
+  tablet->bounds_checksum_ = schema::ComputeBoundsChecksum(
+      tablet->table_->table_id().value(), tablet->partition_, tablet->GetKeyRange());
   NYALA_RETURN_IF_ERROR(
       tablet->OpenStore({std::string(state->store_state), std::move(snapshot.extents)}));
   context.tablets.AddTablet(tablet->id_, *tablet);
@@ -318,9 +320,7 @@ proto::TabletError Tablet::MakeSplitError() const {
 
 std::optional<proto::TabletError> Tablet::CheckAccess(schema::SchemaVersion schema_version,
                                                       uint64_t bounds_checksum) const {
-  if (bounds_checksum != 0 &&
-      bounds_checksum !=
-          schema::ComputeBoundsChecksum(table_->table_id().value(), partition_, GetKeyRange())) {
+  if (bounds_checksum != 0 && bounds_checksum != bounds_checksum_) {
     return MakeTabletError(
         proto::TabletError::REPLICA_NOT_FOUND,
         absl::StrCat("tablet ", id_.value(),

@@ -148,6 +148,7 @@ class Tablet final : public replication::StateMachine, private storage::TabletSt
   TabletLifecycle lifecycle_ = TabletLifecycle::kServing;
   bool should_discard_rows_ = false;  // At the next snapshot of this sealed tablet.
   bool has_discarded_rows_ = false;
+  uint64_t bounds_checksum_ = 0;
   Timestamp max_scan_timestamp_ = 0;
   uint64_t written_row_count_ = 0;
   TabletLoad load_;

@@ -27,6 +27,7 @@ struct Tablet {
 
   TabletId id;
   schema::TabletBounds bounds;
+  uint64_t bounds_checksum = 0;  // Zero until the first call computes it.
   uint64_t term = 0;
   uint64_t configuration_index = 0;
   Server* leader = nullptr;

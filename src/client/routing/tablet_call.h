@@ -47,8 +47,11 @@ struct TabletCall {
   }
 
   uint64_t ComputeBoundsChecksum() const {
-    return schema::ComputeBoundsChecksum(table.description()->id.value(), tablet->bounds.partition,
-                                         tablet->bounds.primary_keys);
+    if (tablet->bounds_checksum == 0) {
+      tablet->bounds_checksum = schema::ComputeBoundsChecksum(
+          table.description()->id.value(), tablet->bounds.partition, tablet->bounds.primary_keys);
+    }
+    return tablet->bounds_checksum;
   }
 
   // Such as `tablet 7 of table 't': 10.0.0.1:7100: connection refused`.
