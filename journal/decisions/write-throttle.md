@@ -1,5 +1,7 @@
 # The client delays and rejects whole writes
 
+[overload-latency.md](overload-latency.md) has replaced the rules of the window and of the rounds.
+
 **Problem.** With blocking calls in an open loop, `bench/storage/overload.py` gave 5 to 22% of the capacity at 1.5 times
 that load, and nothing at 3 times. Each tablet's FIFO queue grew to a timeout's length, and a timed-out write that was
 partly sent stayed in front of newer ones. Only `Writer` had a window ([overload.md](overload.md)).

@@ -385,6 +385,8 @@ void TabletWriteQueue::WithdrawRows(const WriteOperation& operation) {
   owner_.OnQueueReady(*this);
 }
 
+uint64_t TabletWriteQueue::GetBatchBytes() const { return batch_ ? batch_->byte_count : 0; }
+
 bool TabletWriteQueue::IsUnavailable() const {
   return !IsHealthy(tablet_->leader) || (batch_ && batch_->has_met_full_disk);
 }

@@ -49,6 +49,7 @@ class TabletWriteQueue {
   bool IsAwaitingTimestamp() const { return clock_call_ != nullptr; }
   bool IsIdle() const { return runs_.empty() && !batch_ && withdrawn_rows_.IsEmpty(); }
   bool HasBatch() const { return batch_ != nullptr; }
+  uint64_t GetBatchBytes() const;  // Zero without a batch.
   // Whether the tablet lacks a healthy leader or disk space.
   bool IsUnavailable() const;
   // When a batch was last applied, or the queue was created.

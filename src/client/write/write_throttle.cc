@@ -18,6 +18,8 @@ constexpr Duration kMaxFailoverDuration = 1s;
 constexpr Duration kMinRejectedQueueDelay = 400ms;
 // These writes survive a round of rejections, so that the tablets do not run out of rows.
 constexpr Duration kMaxOverloadedDelay = 100ms;
+// One of many clients gets few writes in that time, too few to share a batch.
+constexpr Duration kMaxContendedDelay = 500ms;
 
 Duration ComputeCongestionDelay(const WriteOperation& operation) {
   return std::max(operation.timeout / kCongestionTimeoutDivisor, kMinCongestionDelay);
@@ -69,7 +71,7 @@ void WriteThrottle::CheckQueues(MonotonicTime now) {
     // The rows of a write that was measured before a split or a drop went to other queues.
     if (!queues_.contains(tablet_id)) {
       tablet.unsent_bytes = 0;
-      tablet.has_batch = false;
+      tablet.batch_bytes = 0;
     }
     max_batch_latency_ = std::max(max_batch_latency_, tablet.last_batch_latency);
     has_contended_tablet_ |= tablet.window.is_contended();
@@ -140,31 +142,39 @@ void WriteThrottle::RecordAppliedBatch(TabletId tablet_id, const AppliedBatch& b
   if (entry == congested_tablets_.end()) return;
   const MonotonicTime now = services_.context.scheduler().GetTime();
   entry->second.last_batch_latency = batch.latency;
-  entry->second.window.RecordAppliedBatch(batch, pause_factor_, now);
+  entry->second.window.RecordAppliedBatch(batch, overload_.IsOverloaded(now), pause_factor_, now);
+  entry->second.batch_bytes = 0;
 }
 
 void WriteThrottle::UpdateUnsentBytes(const TabletWriteQueue& queue) {
   const auto entry = congested_tablets_.find(queue.tablet().id);
   if (entry == congested_tablets_.end()) return;
   entry->second.unsent_bytes = queue.CountUnsentBytes();
-  entry->second.has_batch = queue.HasBatch();
+  entry->second.batch_bytes = queue.GetBatchBytes();
 }
 
 void WriteThrottle::ProcessDelayedWrites() {
   if (delayed_writes_.empty()) return;
   const MonotonicTime now = services_.context.scheduler().GetTime();
-  if (overload_.RecordPendingCount(services_.tracker.waiter_count(), now) &&
+  const size_t pending_count = services_.tracker.waiter_count();
+  const std::optional<MonotonicTime> max_arrival_time =
+      overload_.RecordPendingCount(pending_count, now);
+  if (max_arrival_time && !overload_.HasDrained(pending_count) &&
       now - delayed_writes_.front().arrival_time >= kMinRejectedQueueDelay) {
-    RejectDelayedWrites(now);
+    RejectDelayedWrites(*max_arrival_time, now);
   }
   for (; !delayed_writes_.empty(); delayed_writes_.pop_front()) {
     const DelayedWrite& write = delayed_writes_.front();
     if (IsLate(write, now)) {
       overload_.StartOverload(write.operation->timeout, now);
-      RejectDelayedWrites(now);
+      RejectDelayedWrites(now, now);
     }
     if (write.operation->is_finished()) continue;
-    if (!HasCapacity(write, now)) return ScheduleCheck(now);
+    if (!HasCapacity(write, now)) {
+      // One of many clients also waits below the capacity, to merge its writes.
+      if (!has_contended_tablet_) overload_.RecordDelay(now);
+      return ScheduleCheck(now);
+    }
     for (const auto& [tablet_id, byte_count] : write.bytes_by_tablet) {
       const auto entry = congested_tablets_.find(tablet_id);
       if (entry == congested_tablets_.end()) continue;
@@ -184,8 +194,8 @@ bool WriteThrottle::HasCapacity(const DelayedWrite& write, MonotonicTime now) {
     if (entry == congested_tablets_.end()) continue;
     CongestedTablet& tablet = entry->second;
     tablet.window.SetTimeout(write.operation->timeout);
-    if (tablet.unsent_bytes < tablet.window.GetSizeBytes(overload_.IsOverloaded(now)) &&
-        !tablet.window.IsPaused(tablet.has_batch, now)) {
+    if (tablet.window.HasCapacity(tablet.unsent_bytes, tablet.batch_bytes,
+                                  overload_.IsOverloaded(now), now)) {
       continue;
     }
     tablet.last_full_time = now;
@@ -206,20 +216,25 @@ bool WriteThrottle::IsLate(const DelayedWrite& write, MonotonicTime now) const {
   return IsRejectable(*write.operation) && now - write.arrival_time > max_delay;
 }
 
-void WriteThrottle::RejectDelayedWrites(MonotonicTime now) {
+void WriteThrottle::RejectDelayedWrites(MonotonicTime max_arrival_time, MonotonicTime now) {
+  const Duration max_delay = has_contended_tablet_ ? kMaxContendedDelay : kMaxOverloadedDelay;
+  const size_t pending_count = services_.tracker.waiter_count();
+  size_t rejected_count = 0;
   for (const DelayedWrite& write : delayed_writes_) {
+    if (write.arrival_time > max_arrival_time) break;
     const WriteOperationRef& operation = write.operation;
     if (!IsRejectable(*operation) || !overload_.CoversTimeout(operation->timeout) ||
-        (now - write.arrival_time <= kMaxOverloadedDelay && !IsLate(write, now))) {
+        (now - write.arrival_time <= max_delay && !IsLate(write, now))) {
       continue;
     }
-    overload_.RecordRejections(now);
+    ++rejected_count;
     services_.context.runtime().metrics.CountEvent("writes_rejected_for_overload_total");
     services_.tracker.FinishWithError(
         operation, WriteOutcome::kNotApplied,
         absl::UnavailableError(
             absl::StrCat("the write is rejected, and is not applied: ", delay_cause_)));
   }
+  if (rejected_count > 0) overload_.RecordRejections(pending_count, rejected_count, now);
 }
 
 void WriteThrottle::StartOperation(const WriteOperationRef& operation, MonotonicTime now) {

@@ -57,7 +57,7 @@ class WriteThrottle {
     CongestionWindow window;
     MonotonicTime last_full_time;
     uint64_t unsent_bytes = 0;
-    bool has_batch = false;
+    uint64_t batch_bytes = 0;
     Duration last_batch_latency{};
   };
 
@@ -72,7 +72,7 @@ class WriteThrottle {
   bool SharesKeyWithDelayedWrite(const WriteOperation& operation);
   bool HasCapacity(const DelayedWrite& write, MonotonicTime now);
   bool IsLate(const DelayedWrite& write, MonotonicTime now) const;
-  void RejectDelayedWrites(MonotonicTime now);
+  void RejectDelayedWrites(MonotonicTime max_arrival_time, MonotonicTime now);
   void StartOperation(const WriteOperationRef& operation, MonotonicTime now);
   void ScheduleCheck(MonotonicTime now);
 
