@@ -4,12 +4,14 @@ Goodput counts the rows of batches that succeed within --timeout of the time at 
 """
 
 import itertools
+import os
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import timedelta
+from pathlib import Path
 
 import click
 import numpy as np
@@ -41,6 +43,12 @@ WARMUP_PERIOD_COUNT = 6
 CAPACITY_PERIOD_COUNT = 2
 UNMEASURED_OVERLOAD_PERIOD_COUNT = 2
 OVERLOAD_PERIOD_COUNT = 12
+
+
+def pin_process(process_id: int, cores: list[int]) -> None:
+    for thread_path in Path(f"/proc/{process_id}/task").iterdir():
+        with suppress(ProcessLookupError):
+            os.sched_setaffinity(int(thread_path.name), cores)
 
 
 class BatchSource:
@@ -88,6 +96,7 @@ class BatchSource:
 @dataclass(frozen=True)
 class BatchOutcome:
     due_time: float
+    start_time: float
     end_time: float
     row_count: int  # 0 if the batch failed.
 
@@ -130,6 +139,9 @@ class OpenLoop:
             label,
             goodput=goodput,
             failed_batches=sum(not each.row_count for each in outcomes),
+            max_start_delay_seconds=max(
+                (each.start_time - each.due_time for each in outcomes), default=0
+            ),
             applied_per_second=increases["table_written_rows_total"] / seconds,
             lookups_per_second=increases["segment_lookup_keys_total"] / seconds,
             refusals=increases["write_requests_overloaded_total"],
@@ -142,10 +154,11 @@ class OpenLoop:
         return goodput, bool(outcomes) and not any(each.is_slow for each in outcomes)
 
     def _send_batch(self, due_time: float) -> None:
-        row_count, timeout = 0, due_time + self._timeout - time.monotonic()
+        start_time = time.monotonic()
+        row_count, timeout = 0, due_time + self._timeout - start_time
         with suppress(nyala.Unavailable, nyala.OutcomeUnknown):
             row_count = self._source.send_batch(timeout) if timeout > 0 else 0
-        self.outcomes.append(BatchOutcome(due_time, time.monotonic(), row_count))
+        self.outcomes.append(BatchOutcome(due_time, start_time, time.monotonic(), row_count))
 
 
 @define_benchmark(__doc__, tserver_count=4, memory_limit_mib=256, memory_cap_mib=384)
@@ -157,6 +170,13 @@ class OpenLoop:
 @click.option("--kill", "kills_server", is_flag=True, help="Kill a server early in each overload.")
 @click.option(
     "--row-count", type=click.IntRange(BATCH_ROW_COUNT), default=8_000_000, help=ROW_COUNT_HELP
+)
+@click.option(
+    "--load-cores",
+    "load_core_count",
+    type=click.IntRange(0),
+    default=2,
+    help="Of --cores, which the tablet servers do not use. With 0, the load may start late.",
 )
 @click.option("--timeout", default=10.0, help="In seconds.")
 @click.option(
@@ -170,6 +190,7 @@ def main(
     client_count: int,
     kills_server: bool,
     row_count: int,
+    load_core_count: int,
     timeout: float,
     period: float,
     recovery_timeout: float,
@@ -183,6 +204,16 @@ def main(
         history_retention=timedelta(seconds=10),
     )
     shipments.load_all_rows()
+    cores = sorted(os.sched_getaffinity(0))
+    load_core_count = min(load_core_count, len(cores) - 1)
+
+    def pin_processes() -> None:
+        pin_process(os.getpid(), cores[:load_core_count] or cores)
+        for process in cluster.local.list_processes("tserver"):
+            if process.pid is not None:
+                pin_process(process.pid, cores[load_core_count:])
+
+    pin_processes()
     clients = [nyala.connect(cluster.local.masters) for _ in range(client_count)]
     source = BatchSource(
         shipments, [client.open_table("shipments") for client in clients], operation
@@ -233,6 +264,7 @@ def main(
                 loop.is_stopped = True
         if kills_server:
             cluster.local.restart("tserver-0")
+            pin_processes()
             cluster.wait_until_healthy()
     source.verify_versions()
     print_record("result", **result)
