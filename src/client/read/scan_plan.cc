@@ -148,6 +148,28 @@ absl::Status PreparePages(ScanPlan& plan) {
 
 }  // namespace
 
+absl::Status CheckDeleteVersions(const ScanPlan& plan, const ColumnBatch& batch) {
+  if (plan.spec.change_start == 0 || plan.spec.returns_start_states) return absl::OkStatus();
+  const schema::Schema& schema = *plan.table->schema;
+  const std::optional<size_t> version_index = schema.version_column_index();
+  if (!version_index) return absl::OkStatus();
+  const Column& version_column = schema.column(*version_index);
+  for (size_t index = 0; index < plan.spec.projection.size(); ++index) {
+    if (plan.spec.projection[index] != version_column.id ||
+        batch.columns()[index].null_count == 0) {
+      continue;
+    }
+    return absl::FailedPreconditionError(absl::StrCat(
+        "a delete in table '", plan.table->name, "' has no value of the version column '",
+        version_column.name,
+        "'. Upgrade any tablet server that runs a release before 0.5.0. Otherwise the delete "
+        "precedes "
+        "feature level 3, or is a promotion's rollback; copy the table again, or leave that column "
+        "out of the scan"));
+  }
+  return absl::OkStatus();
+}
+
 std::string ScanToken::Encode() const {
   std::string bytes;
   uint64_t version = replicas != ScanReplicas::kLeader ? kReplicasFormatVersion : 1;

@@ -84,4 +84,7 @@ absl::Status BindScanQuery(const ScanQuery& query, ScanPlan& plan);
 // Makes the pages end with whichever primary key columns they lack.
 absl::Status AddKeyColumns(ScanPlan& plan);
 
+// Fails if `batch`, of a scan of changes, has a delete without its version. No mirror can apply it.
+absl::Status CheckDeleteVersions(const ScanPlan& plan, const ColumnBatch& batch);
+
 }  // namespace nyala::client

@@ -363,6 +363,11 @@ class TableScan : public PlannedScan,
     std::optional<ColumnBatch> batch;
     if (buffer_ && remaining_row_count_ > 0) {
       batch = buffer_->TakeBatch();
+      if (batch) {
+        if (absl::Status status = CheckDeleteVersions(plan_, *batch); !status.ok()) {
+          return Fail(std::move(status));
+        }
+      }
       if (batch && batch->row_count() > remaining_row_count_) {
         batch = CopyFirstRows(*batch, remaining_row_count_);
       }

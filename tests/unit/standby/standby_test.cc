@@ -752,6 +752,26 @@ TEST_F(StandbyTest, RowsArriveWhileTheSourceLacksItsMasters) {
   EXPECT_EQ(ScanStandby(), MakePairs(0, 300));
 }
 
+// A tablet server of release 0.4.0 gives such a batch for every delete.
+TEST_F(StandbyTest, ScanOfChangesRefusesADeleteWithoutAVersion) {
+  TableDefinition definition = DefineHashTable();
+  definition.columns[1].is_nullable = false;
+  definition.version_column = "amount";
+  StartReplication(definition, MakePairs(0, 10));
+  for (SimulatedNode* master : std::span(sites_.source().servers).first(2)) {
+    master->Crash(CrashKind::kKill);
+  }
+  sites_.world().RunFor(1s);
+  WriteSource(MakePairs(10, 20));
+  sites_.world().RunFor(2s);
+  const Timestamp start = sites_.ListStandbyTables().at(0).state().progress().standby_timestamp();
+  ASSERT_THAT(sites_.Promote({.table_name = "events", .is_source_lost = true}), IsOk());
+  EXPECT_THAT(sites_.Scan(sites_.standby(), *standby_, {.change_start_timestamp = start}),
+              HasError(StatusCode::kFailedPrecondition, "no value of the version column 'amount'"));
+  const ScanOptions keys_only{.columns = {{"id"}}, .change_start_timestamp = start};
+  EXPECT_EQ(sites_.Scan(sites_.standby(), *standby_, keys_only).value().size(), 10);
+}
+
 TEST_F(StandbyTest, StandbyLearnsTheMastersOfItsSource) {
   source_ = sites_.CreateTable(DefineHashTable());
   std::vector<std::string>& addresses = sites_.source().master_addresses;
