@@ -36,6 +36,9 @@ class WriteCall : public TabletCall<proto::WriteResponse> {
     if (bytes_in_flight_) bytes_in_flight_->Release(byte_count_);
   }
 
+  // Or from an earlier one. Such a client assumes that schema versions never fall.
+  bool IsFromRelease03() const { return !accepts_encoded_row_errors_; }
+
   // Adds `byte_count` to `*bytes_in_flight` until the call is destroyed. Called at most once.
   void CountBytesInFlight(std::shared_ptr<BytesInFlight> bytes_in_flight, uint64_t byte_count) {
     bytes_in_flight_ = std::move(bytes_in_flight);

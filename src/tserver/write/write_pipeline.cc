@@ -207,6 +207,12 @@ bool WritePipeline::ResolveWithoutExecuting(Write& write) {
     RefuseFirstWrite(*std::move(error));
     return true;
   }
+  if (write.call->IsFromRelease03() && context.host->GetMasterEpoch() != 0) {
+    RefuseFirstWrite(MakeInvalidRequestError(absl::FailedPreconditionError(
+        "after `nyala master recover`, a client before release 0.4.0 may store values in the wrong "
+        "columns; upgrade this client")));
+    return true;
+  }
   if (std::optional<proto::TabletError> error = CheckTaskAttempt(write.task_attempt)) {
     RefuseFirstWrite(*std::move(error));
     return true;

@@ -34,6 +34,19 @@ class ExactlyOnceTest : public TserverFixture {
   WriteResult outcome_;
 };
 
+TEST_F(ExactlyOnceTest, RecoveryOfTheMastersEndsTheNewWritesOfRelease03) {
+  WriteIncrement();
+  GetHost(WaitForLeader()).RaiseMasterEpoch(1);
+  ExpectOriginalOutcome();
+  WriteMessage write = MakeWrite(EncodeRow(Operation::kIncrement, 1, 1));
+  const WriteResult refusal = SendWrite(write);
+  EXPECT_EQ(refusal.error().code(), TabletError::INVALID_REQUEST);
+  EXPECT_TRUE(refusal.was_not_logged());
+  write.request.set_accepts_encoded_row_errors(true);
+  EXPECT_FALSE(SendWrite(write).has_error());
+  EXPECT_EQ(GetRow(1), "2,none");
+}
+
 TEST_F(ExactlyOnceTest, RetryGetsTheOriginalOutcomeAfterFailoverReplayAndCheckpoint) {
   WriteIncrement();
   ExpectOriginalOutcome();
