@@ -136,14 +136,16 @@ class Client {
   }
 
   // Declares the tablet servers at `lost_addresses` lost for good, and rebuilds each tablet that
-  // has no majority without them from one survivor. Acknowledged writes may be lost.
+  // has no majority without them from one survivor. Acknowledged writes may be lost. Without
+  // `accepts_loss`, a tablet is refused if its rebuild would give up data behind read errors, or
+  // drop a column of its table.
   Future<absl::StatusOr<std::vector<TabletRecoveryResult>>> RecoverTabletsAsync(
-      std::vector<std::string> lost_addresses, bool is_dry_run,
-      Duration timeout = kDefaultTimeout) const;
+      std::vector<std::string> lost_addresses, bool is_dry_run, Duration timeout = kDefaultTimeout,
+      bool accepts_loss = false) const;
   absl::StatusOr<std::vector<TabletRecoveryResult>> RecoverTablets(
-      std::vector<std::string> lost_addresses, bool is_dry_run,
-      Duration timeout = kDefaultTimeout) const {
-    return RecoverTabletsAsync(std::move(lost_addresses), is_dry_run, timeout).Get();
+      std::vector<std::string> lost_addresses, bool is_dry_run, Duration timeout = kDefaultTimeout,
+      bool accepts_loss = false) const {
+    return RecoverTabletsAsync(std::move(lost_addresses), is_dry_run, timeout, accepts_loss).Get();
   }
 
   // Rebuilds a master group that has lost its majority for good, from the most recent copy of the

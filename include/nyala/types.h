@@ -331,6 +331,7 @@ struct TabletServerStatus {
   std::string degradation;  // Why it leads no tablet although it runs. Usually empty.
   // Of tablets that a recovery of the masters has omitted. A drain does not move them.
   uint32_t omitted_replica_count = 0;
+  bool may_have_omitted_replicas = false;  // It has not reported its replicas to the leader master.
   // Outside the normal mode: a quorum of voters or witnesses that needs this server, or empty.
   std::string stop_blocked_reason;
 };

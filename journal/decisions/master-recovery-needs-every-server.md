@@ -52,4 +52,4 @@ and cuts the power of others during the command.
   tablets between the two commands. I built a refusal in the survivor's `UpdateRecoveredState`. The tablet then stayed unavailable, and so did the
   advised drop of the column and the drop of its range, because the committed survivor blocks the table's DDL. Reading the quarantined schemas
   during the survey would miss a server that returns between the commands.
-  `UnfinishedAlterationTest.KnownIssueForcedRecoveryFromQuarantineCompletesTheDrop` is the expected failure.
+  That refusal [returned later](../bugs/forced-recovery-gives-up-data-unasked.md), with an option that ends it.

@@ -38,6 +38,7 @@ nb::dict ExportClusterStatus(const ClusterStatus& status) {
     tserver["live"] = server.is_live;
     tserver["replica_count"] = server.replica_count;
     tserver["omitted_replica_count"] = server.omitted_replica_count;
+    tserver["may_have_omitted_replicas"] = server.may_have_omitted_replicas;
     tserver["stop_blocked_reason"] = server.stop_blocked_reason;
     tserver["leader_count"] = server.leader_count;
     tserver["mode"] = kServerModeNames.at(static_cast<size_t>(server.mode));
@@ -252,12 +253,13 @@ void DefineClientClass(nb::module_& module) {
                  is_addition ? MasterChange::kAdd : MasterChange::kRemove, address,
                  ConvertSeconds(timeout))));
            })
-      .def("recover_tablets",
-           [](Self self, const std::vector<std::string>& addresses, bool is_dry_run,
-              double timeout) {
-             return ExportRecoveryResults(GetValueOrRaise(AwaitResult(
-                 self.get().RecoverTabletsAsync(addresses, is_dry_run, ConvertSeconds(timeout)))));
-           })
+      .def(
+          "recover_tablets",
+          [](Self self, const std::vector<std::string>& addresses, bool is_dry_run, double timeout,
+             bool accepts_loss) {
+            return ExportRecoveryResults(GetValueOrRaise(AwaitResult(self.get().RecoverTabletsAsync(
+                addresses, is_dry_run, ConvertSeconds(timeout), accepts_loss))));
+          })
       .def("recover_masters",
            [](Self self, const std::vector<std::string>& lost_servers, bool is_dry_run,
               double timeout) {

@@ -203,13 +203,20 @@ class Client:
         return self._native.change_masters(False, address, timeout)
 
     def recover_tablets(
-        self, lost_addresses: Sequence[str], dry_run: bool = False, timeout: float = DEFAULT_TIMEOUT
+        self,
+        lost_addresses: Sequence[str],
+        dry_run: bool = False,
+        timeout: float = DEFAULT_TIMEOUT,
+        *,
+        accept_loss: bool = False,
     ) -> list[dict[str, Any]]:
         """Declares tablet servers lost for good, and rebuilds the tablets without a majority.
 
-        Acknowledged writes may be lost. Returns the "tablets" of `nyala cluster recover --json`.
+        Acknowledged writes may be lost. Without `accept_loss`, a tablet is refused if its rebuild
+        would give up data behind read errors, or drop a column of its table. Returns the "tablets"
+        of `nyala cluster recover --json`.
         """
-        return self._native.recover_tablets(list(lost_addresses), dry_run, timeout)
+        return self._native.recover_tablets(list(lost_addresses), dry_run, timeout, accept_loss)
 
     def recover_masters(
         self,

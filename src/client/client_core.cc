@@ -331,11 +331,13 @@ void ClientCore::RecoverMasters(std::vector<std::string> lost_servers, bool is_d
 
 void ClientCore::RecoverTablets(const std::vector<std::string>& lost_addresses, bool is_dry_run,
                                 Duration timeout,
-                                ResultCallback<std::vector<TabletRecoveryResult>> on_done) {
+                                ResultCallback<std::vector<TabletRecoveryResult>> on_done,
+                                bool accepts_loss) {
   Components& core = *components_;
   proto::RecoverTabletsRequest request;
   for (const std::string& address : lost_addresses) request.add_lost_addresses(address);
   request.set_is_dry_run(is_dry_run);
+  request.set_accepts_loss(accepts_loss);
   core.masters.Call<proto::RecoverTabletsResponse>(
       proto::METHOD_RECOVER_TABLETS, std::move(request), core.ComputeDeadline(timeout),
       [on_done = core.Defer(std::move(on_done))](const auto& response) mutable {

@@ -84,7 +84,8 @@ class ClientCore {
   void RecoverMasters(std::vector<std::string> lost_servers, bool is_dry_run, Duration timeout,
                       ResultCallback<MasterRecoveryResult> on_done);
   void RecoverTablets(const std::vector<std::string>& lost_addresses, bool is_dry_run,
-                      Duration timeout, ResultCallback<std::vector<TabletRecoveryResult>> on_done);
+                      Duration timeout, ResultCallback<std::vector<TabletRecoveryResult>> on_done,
+                      bool accepts_loss = false);
   void GetActivity(Duration timeout, ResultCallback<ClusterActivity> on_done);
   void CancelScan(uint64_t scan_id, Duration timeout, StatusCallback on_done);
   void FinalizeUpgrade(Duration timeout, ResultCallback<uint32_t> on_done);

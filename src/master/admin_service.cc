@@ -128,6 +128,9 @@ proto::GetClusterStatusResponse AdminService::DescribeCluster() const {
     output.set_is_live(server.IsLive());
     output.set_replica_count(load.member_count);
     output.set_omitted_replica_count(CountOmittedReplicas(context_.catalog, server));
+    output.set_may_have_omitted_replicas(!context_.catalog.unknown_tablet_id_bounds().empty() &&
+                                         server.state != ServerState::kLost &&
+                                         server.report_state != ReportState::kComplete);
     output.set_leader_count(server.IsLive() ? server.leader_count : 0);
     output.set_mode(server.mode);
     if (server.IsDegraded()) *output.mutable_degradation() = server.degradation;

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "proto/quarantine.pb.h"
+#include "replication/quarantine.h"
 #include "tserver/schema_patch.h"
 #include "tserver/split/child_creation.h"
 #include "tserver/tablet.h"
@@ -89,6 +90,9 @@ absl::StatusOr<proto::DescribeTabletsResponse> DescribeTablets(ServerContext& co
   std::set<std::pair<TableId, schema::SchemaVersion>> described_schemas;
   std::set<ServerId> member_ids;
   for (const TabletId tablet_id : host.ListTablets()) {
+    // An unfinished import belongs to no group yet, and counts only in its quarantined directory.
+    const proto::QuarantinedReplica summary = host.SummarizeReplica(tablet_id);
+    if (replication::HasRecoveryGap(summary.last_index(), summary.added_index())) continue;
     const Tablet& tablet = *context.tablets.FindTablet(tablet_id);
     const TableMetadata& table = tablet.table();
     NYALA_ASSIGN_OR_RETURN(const FinalState state, GetFinalState(host, tablet));

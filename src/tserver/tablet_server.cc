@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "absl/strings/str_cat.h"
+#include "absl/strings/str_join.h"
 #include "base/check.h"
 #include "replication/scaled_timeouts.h"
 #include "tserver/activity/replica_totals.h"
@@ -24,6 +25,19 @@
 
 namespace nyala::tserver {
 namespace {
+
+// For the `recovered` schema of a replica that has an alteration which the catalog has lost.
+absl::Status CheckKeepsColumns(const schema::Schema& current, const schema::Schema& recovered) {
+  std::vector<std::string> names;
+  for (const schema::Column& column : current.columns()) {
+    if (!recovered.FindColumnById(column.id)) names.push_back(column.name);
+  }
+  if (names.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrCat(
+      "its replica has an unfinished drop of column '", absl::StrJoin(names, "', '"),
+      "' that `nyala master recover` did not see. Its rebuild would complete that drop in all "
+      "tablets; save the values that you need from the others, and pass --accept-loss"));
+}
 
 constexpr uint64_t kMinMemoryLimitBytes = 64 * kKiB;
 constexpr Duration kMaxMaintenanceInterval = 2s;
@@ -115,6 +129,10 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
     for (const proto::RecoverReplicasRequest::Table& current : request.tables()) {
       if (TableId(current.table_id()) != table->table_id()) continue;
       NYALA_ASSIGN_OR_RETURN(const auto schema, schema::Schema::Decode(current.schema()));
+      // The catalog would adopt the newer schema, in all tablets.
+      if (schema->version() < table->schema()->version() && request.refuses_loss()) {
+        NYALA_RETURN_IF_ERROR(CheckKeepsColumns(*schema, *table->schema()));
+      }
       if (schema->version() <= table->schema()->version()) break;
       NYALA_ASSIGN_OR_RETURN(
           const auto successor,

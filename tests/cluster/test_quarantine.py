@@ -289,6 +289,28 @@ def test_master_recovery_needs_every_tablet_server(start_cluster, run_nyala, tmp
     assert cluster.connect().list_tables() == ([] if is_lost else [recovered_name])
 
 
+def test_drain_fails_until_the_server_has_reported_after_a_recovery(
+    start_cluster, run_nyala, tmp_path
+):
+    cluster = start_cluster(tserver_count=4)
+    back_up_master(cluster, tmp_path)
+    restart_masters_on_backup(cluster, tmp_path)
+    run_nyala("master", "recover", "--yes", masters=cluster.masters)
+    wait_until_healthy(cluster.connect())
+    server = cluster.list_processes("tserver")[0]
+    masters = cluster.list_processes("master")
+    kill_processes(cluster, [server, *masters])
+    restart_processes(cluster, masters)
+    arguments = ["cluster", "drain", server.address]
+    result = run_nyala(*arguments, masters=cluster.masters, exit_code=1)
+    assert "has not reported its replicas" in result.stderr
+
+    cluster.restart(server.name)
+    client = cluster.connect()
+    wait_until(lambda: all(each["live"] for each in client.get_cluster_status()["tservers"]))
+    assert "is drained" in run_nyala(*arguments, masters=cluster.masters).stdout
+
+
 def test_drain_fails_while_the_server_has_omitted_replicas(start_cluster, run_nyala, tmp_path):
     cluster = start_cluster(tserver_count=4)
     back_up_master(cluster, tmp_path)

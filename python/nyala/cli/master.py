@@ -82,7 +82,7 @@ def _describe_recovery(recovery: dict[str, Any]) -> str:
     "lost_lists",
     metavar="ADDRESS_OR_ID,...",
     multiple=True,
-    help="Tablet servers to ban for good if they do not answer.",
+    help="Tablet servers to ban for good if they do not answer, and each table-ID of a refusal.",
 )
 @click.option("--dry-run", "is_dry_run", is_flag=True, help="Only say what would be lost.")
 @click.option("--yes", "is_confirmed", is_flag=True, help="Do not ask for confirmation.")

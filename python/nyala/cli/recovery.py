@@ -32,7 +32,7 @@ def _describe_outcome(tablet: dict[str, Any], is_dry_run: bool) -> str:
         )
     if address := tablet["unreadable_log_server"]:
         text += f"; later writes may be in the unreadable log of {address}, " + (
-            "so first restart that server if its read errors can end"
+            "so first restart that server if its read errors can end, or pass --accept-loss"
             if is_dry_run
             else "which retains that log"
         )
@@ -59,9 +59,19 @@ def _print_tablets(tablets: list[dict[str, Any]], is_dry_run: bool) -> None:
 @client_option
 @json_option
 @click.option("--dry-run", "is_dry_run", is_flag=True, help="Only list the tablets and survivors.")
+@click.option(
+    "--accept-loss",
+    is_flag=True,
+    help="Also rebuild the tablets that were refused for read errors or for a dropped column.",
+)
 @click.option("--yes", "is_confirmed", is_flag=True, help="Do not ask for confirmation.")
 def recover_tablets(
-    client: Client, addresses: tuple[str, ...], as_json: bool, is_dry_run: bool, is_confirmed: bool
+    client: Client,
+    addresses: tuple[str, ...],
+    as_json: bool,
+    is_dry_run: bool,
+    accept_loss: bool,
+    is_confirmed: bool,
 ) -> None:
     """Declare the tablet servers at ADDRESS... lost for good, and rebuild their tablets.
 
@@ -80,7 +90,7 @@ def recover_tablets(
             abort=True,
             err=True,
         )
-    tablets = client.recover_tablets(addresses, dry_run=is_dry_run)
+    tablets = client.recover_tablets(addresses, dry_run=is_dry_run, accept_loss=accept_loss)
     if as_json:
         print_json({"tablets": tablets})
     elif tablets:

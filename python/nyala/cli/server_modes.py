@@ -105,7 +105,14 @@ def drain_server(
         click.echo(f"{address} is in normal service.")
         return
     address = _set_mode_and_wait(client, address, "draining", "replica_count", wait_seconds)
-    omitted_count = sum(each["omitted_replica_count"] for each in _list_servers(client, address))
+    servers = _list_servers(client, address)
+    if not discard_omitted_replicas and any(each["may_have_omitted_replicas"] for each in servers):
+        raise click.ClickException(
+            f"{address} has not reported its replicas to the leader master, so it may have some "
+            "that a recovery of the masters has omitted, with the only copies of their rows; start "
+            "it and repeat the command, or pass --discard-omitted-replicas"
+        )
+    omitted_count = sum(each["omitted_replica_count"] for each in servers)
     if omitted_count and not discard_omitted_replicas:
         raise click.ClickException(
             f"{address} still has {omitted_count} replicas that a recovery of the masters has "

@@ -349,6 +349,7 @@ ClusterStatus ConvertClusterStatus(const proto::GetClusterStatusResponse& respon
                                .disk_level = static_cast<DiskLevel>(tserver.disk().level()),
                                .degradation = rpc::DescribeDegradation(tserver.degradation()),
                                .omitted_replica_count = tserver.omitted_replica_count(),
+                               .may_have_omitted_replicas = tserver.may_have_omitted_replicas(),
                                .stop_blocked_reason = tserver.stop_blocked_reason()});
   }
   return status;

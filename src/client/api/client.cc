@@ -148,11 +148,12 @@ Future<absl::StatusOr<bool>> Client::ChangeMastersAsync(MasterChange change, std
 }
 
 Future<absl::StatusOr<std::vector<TabletRecoveryResult>>> Client::RecoverTabletsAsync(
-    std::vector<std::string> lost_addresses, bool is_dry_run, Duration timeout) const {
+    std::vector<std::string> lost_addresses, bool is_dry_run, Duration timeout,
+    bool accepts_loss) const {
   return host_->StartOperation<absl::StatusOr<std::vector<TabletRecoveryResult>>>(
-      [lost_addresses = std::move(lost_addresses), is_dry_run, timeout](ClientCore& core,
-                                                                        auto promise) {
-        core.RecoverTablets(lost_addresses, is_dry_run, timeout, std::move(promise));
+      [lost_addresses = std::move(lost_addresses), is_dry_run, timeout, accepts_loss](
+          ClientCore& core, auto promise) {
+        core.RecoverTablets(lost_addresses, is_dry_run, timeout, std::move(promise), accepts_loss);
       });
 }
 

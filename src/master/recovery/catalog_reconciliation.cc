@@ -10,6 +10,7 @@
 #include "base/check.h"
 #include "master/catalog/standby_damage.h"
 #include "master/recovery/range_selection.h"
+#include "replication/quarantine.h"
 #include "schema/partition_schema.h"
 
 namespace nyala::master {
@@ -52,13 +53,19 @@ size_t CountTabletsWithoutMajority(const RangeMap& ranges) {
   return tablet_count;
 }
 
-// A replication factor is odd, and a tablet may be short of a member.
-uint32_t InferReplicationFactor(const RangeMap& ranges) {
+// A replication factor is odd, and a tablet may be short of a member. A forced recovery leaves one
+// member, so such a tablet has the default factor if the cluster's `server_count` permits it.
+uint32_t InferReplicationFactor(const RangeMap& ranges, size_t server_count) {
+  constexpr size_t kDefaultFactor = 3;
   size_t max_member_count = 0;
   for (const auto& [bounds, tablets] : ranges) {
     for (const TabletEvidence* tablet : tablets) {
       if (tablet == nullptr) continue;
       max_member_count = std::max(max_member_count, ListFinalServers(tablet->configuration).size());
+      if (replication::HasRecoveryGap(0, tablet->configuration.index) &&
+          server_count >= kDefaultFactor) {
+        max_member_count = std::max(max_member_count, kDefaultFactor);
+      }
     }
   }
   return static_cast<uint32_t>(max_member_count | 1);
@@ -96,6 +103,15 @@ class Reconciler {
           AddTable(id, copy_.tables().contains(id) ? copy_.GetTable(id) : unknown_table,
                    inventory_.tables.contains(id) ? inventory_.tables.at(id) : unreported_table));
       snapshot.set_next_table_id(std::max(snapshot.next_table_id(), id.value()));
+    }
+    if (!unconfirmed_losses_.empty()) {
+      return absl::FailedPreconditionError(absl::StrCat(
+          "some tables lack tablets that were created after the copy. Those were on lost servers, "
+          "or "
+          "are on a tablet server that no other server knows. Start every server that has its "
+          "disk, "
+          "or add each of these names to --lost, which replaces those tablets by empty ones:\n  ",
+          absl::StrJoin(unconfirmed_losses_, "\n  ")));
     }
     snapshot.set_next_table_id(ComputeUnusedNumber(snapshot.next_table_id()));
     snapshot.set_tablets(EncodeTablets(TabletMap<Tablet>::Snapshot(tablets_)));
@@ -267,7 +283,10 @@ class Reconciler {
   // Returns whether an empty tablet replaces a lost one.
   absl::StatusOr<bool> AddRanges(const RangeMap& ranges, proto::CatalogSnapshot::Table& output) {
     proto::TableInfo& info = *output.mutable_info();
-    if (info.replication_factor() == 0) info.set_replication_factor(InferReplicationFactor(ranges));
+    if (info.replication_factor() == 0) {
+      info.set_replication_factor(InferReplicationFactor(
+          ranges, live_server_ids_.size() + inventory_.lost_server_ids.size()));
+    }
     info.clear_ranges();
     const size_t previous_tablet_count = tablets_.size();
     const size_t previous_empty_count = result_.empty_tablets.size();
@@ -307,7 +326,9 @@ class Reconciler {
         tablets_.FindOrInsert(child.id) = {table_id, child.configuration};
         continue;
       }
-      NYALA_RETURN_IF_ERROR(AddEmptyTablet(output.info(), root.bucket, /*must_exist=*/true));
+      const bool has_unknown_servers =
+          child.state != State::kLost || child.configuration.members.empty();
+      NYALA_RETURN_IF_ERROR(AddEmptyTablet(output.info(), root.bucket, has_unknown_servers));
       lineage.set_tablet_id(result_.empty_tablets.back().id.value());
       result_.empty_tablets.back().lineage = lineage;
     }
@@ -340,13 +361,13 @@ class Reconciler {
   }
 
   // For the last range of `info`. The new masters repair and balance the tablet like any other.
-  // With `must_exist`, the tablet that it replaces was certainly created and not dropped.
-  absl::Status AddEmptyTablet(const proto::TableInfo& info, uint32_t bucket, bool must_exist) {
-    if (must_exist && lost_server_count_ == 0 && !inventory_.has_named_server) {
-      return absl::FailedPreconditionError(absl::StrFormat(
-          "table '%s' has tablets on a tablet server that no other server knows. Start that "
-          "server, or pass its address to --lost, which replaces those tablets by empty ones",
-          info.name()));
+  // With `has_unknown_servers`, the tablet that it replaces was certainly created and not dropped,
+  // but nothing says where. So the loss of a named server does not explain its absence.
+  absl::Status AddEmptyTablet(const proto::TableInfo& info, uint32_t bucket,
+                              bool has_unknown_servers) {
+    const std::string lost_name = absl::StrCat("table-", info.table_id());
+    if (has_unknown_servers && !inventory_.lost_names.contains(lost_name)) {
+      unconfirmed_losses_.insert(absl::StrFormat("%s (table '%s')", lost_name, info.name()));
     }
     if (live_server_ids_.empty()) {
       return absl::FailedPreconditionError("all tablet servers are lost; start a new one");
@@ -583,6 +604,7 @@ class Reconciler {
   TabletMap<Tablet> tablets_;
   // The children of the reserved splits in the result, and the parents of its published ones.
   std::set<TabletId> split_tablet_ids_;
+  std::set<std::string> unconfirmed_losses_;  // For the refusal.
   ReconciledCatalog result_;
 };
 

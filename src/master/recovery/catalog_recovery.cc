@@ -187,12 +187,11 @@ class CatalogRebuild : public std::enable_shared_from_this<CatalogRebuild> {
       NYALA_RETURN_IF_ERROR(inventory_.AddResponse(description, ClusterId(response_.cluster_id())));
       inventory_.server_addresses[server_id] = description.address();
     }
-    NYALA_ASSIGN_OR_RETURN(
-        const auto ban_findings,
-        SelectServersToBan(survey_, inventory_.ListUndescribedTablets(copy_),
-                           {request_.lost_servers().begin(), request_.lost_servers().end()}));
+    inventory_.lost_names = {request_.lost_servers().begin(), request_.lost_servers().end()};
+    NYALA_ASSIGN_OR_RETURN(const auto ban_findings,
+                           SelectServersToBan(survey_, inventory_.ListUndescribedTablets(copy_),
+                                              inventory_.lost_names));
     for (const auto& [server_id, finding] : ban_findings) response_.add_findings(finding);
-    inventory_.has_named_server = !request_.lost_servers().empty();
     inventory_.lost_server_ids = copy_.lost_server_ids();
     for (const auto& [server_id, addresses] : survey_.addresses) {
       inventory_.server_addresses.try_emplace(

@@ -179,6 +179,9 @@ void SurvivorSurveyor::InspectQuarantine(const RoundRef& round, ServerId server_
       guard_.Wrap([round, server_id](const auto& reply) {
         if (reply.ok()) {
           round->survey.entry_source_ids.insert(server_id);
+          if (reply->message.has_unreadable_log()) {
+            round->survey.unreadable_quarantine_ids.insert(server_id);
+          }
           auto& replicas = round->survey.quarantined_replicas[server_id];
           for (const bool is_corrupt : {false, true}) {
             for (const proto::QuarantinedReplica& summary :
@@ -208,7 +211,11 @@ absl::StatusOr<RecoverySource> SurvivorSurveyor::ChooseSource(
   RecoverySource source = SelectRecoverySource(candidates, previous_id);
   const bool replaces_previous = previous_id && previous_id != source.replica.server_id;
   std::vector<ServerId> holder_ids = source.peer_ids;  // They may have rows that `source` lacks.
-  holder_ids.push_back(FindUnreadableLog(survey, tablet_id, source.replica));
+  // A quarantined log stays in its directory.
+  if (const ServerId id = FindUnreadableLog(survey, tablet_id, source.replica);
+      survey.unreadable_log_ids.contains(id)) {
+    holder_ids.push_back(id);
+  }
   for (const ServerId server_id : holder_ids) {
     if (!server_id || survey.retaining_ids.contains(server_id)) continue;
     return absl::FailedPreconditionError(absl::StrFormat(
@@ -340,6 +347,13 @@ ServerId SurvivorSurveyor::FindUnreadableLog(const SurvivorSurvey& survey, Table
                                  std::pair(replica->lost_last_term(), replica->lost_last_index())) {
       return server_id;
     }
+  }
+  // Once an earlier request has rebuilt the tablet, no entry can be added.
+  if (replication::HasRecoveryGap(configuration.index, source.last_index)) return {};
+  for (const Member& member : configuration.members) {
+    if (!survey.lost_ids.contains(member.id.server_id)) continue;
+    const ServerId successor_id = FindSuccessor(member.id.server_id);
+    if (survey.unreadable_quarantine_ids.contains(successor_id)) return successor_id;
   }
   return {};
 }

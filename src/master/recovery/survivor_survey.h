@@ -35,6 +35,7 @@ struct SurvivorSurvey {
   absl::btree_set<ServerId> entry_source_ids;  // Those that may have quarantined or damaged logs.
   std::map<ServerId, BootId> damaged_log_boot_ids;  // From before the survey of each such server.
   absl::btree_set<ServerId> unreadable_log_ids;     // Those whose damaged log had read errors.
+  absl::btree_set<ServerId> unreadable_quarantine_ids;  // Likewise for a quarantined log.
   absl::btree_set<ServerId> retaining_ids;  // Their release retains the data that is not chosen.
   // These servers run no recovery, and refuse those that were committed before
   // `revocation_index`.

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "absl/container/btree_set.h"
@@ -52,8 +53,9 @@ struct TabletInventory {
   // Every known tablet server. Each has either answered, or is in `lost_server_ids`.
   std::map<ServerId, std::string> server_addresses;
   absl::btree_set<ServerId> lost_server_ids;
-  // The operator has named a lost server, which may be one that the survey has not found.
-  bool has_named_server = false;
+  // The operator's `--lost` names. `table-<ID>` is among them for each table whose tablets on
+  // unknown servers may be replaced by empty ones.
+  std::set<std::string> lost_names;
 };
 
 }  // namespace nyala::master

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "absl/strings/str_format.h"
 #include "proto/tserver_split.pb.h"
 #include "replication/proto_conversion.h"
 
@@ -54,6 +55,17 @@ void TabletRecovery::CommitSurvivors(const RecoveryRef& recovery) {
       result.set_refusal(std::string(source.status().message()));
       continue;
     }
+    if (const ServerId id = surveyor_.FindUnreadableLog(survey, tablet_id, source->replica)) {
+      result.set_unreadable_log_address(context_.GetServerName(id));
+      if (!recovery->request.is_dry_run() && !recovery->request.accepts_loss()) {
+        result.set_refusal(
+            absl::StrFormat("read errors in the log of %s may hide later writes. If they can end, "
+                            "end them, restart "
+                            "that server and repeat the command; otherwise pass --accept-loss",
+                            result.unreadable_log_address()));
+        continue;
+      }
+    }
     recovery->sources[tablet_id] = *source;
     const ServerId survivor_id = source->replica.server_id;
     const ServerId previous_id = surveyor_.FindPreviousSurvivor(survey, tablet_id);
@@ -65,9 +77,6 @@ void TabletRecovery::CommitSurvivors(const RecoveryRef& recovery) {
     *survivor.mutable_record() = surveyor_.MakeRecord(survey, tablet_id, source->replica);
     CopyRecord(survivor.record(), result);
     result.set_is_corrupt(source->replica.is_corrupt);
-    if (const ServerId id = surveyor_.FindUnreadableLog(survey, tablet_id, source->replica)) {
-      result.set_unreadable_log_address(context_.GetServerName(id));
-    }
   }
   if (recovery->request.is_dry_run()) return Respond(*recovery);
 
@@ -163,6 +172,7 @@ void TabletRecovery::SendRecoverReplicas(const RecoveryRef& recovery) {
   recovery->open_call_count = requests.size();
   for (auto& [survivor_id, request] : requests) {
     request.set_catalog_index(recovery->commit_index);
+    request.set_refuses_loss(!recovery->request.accepts_loss());
     request.set_boot_id(recovery->boot_ids[survivor_id].value());
     for (const ServerId lost_id : context_.catalog.lost_server_ids()) {
       request.add_lost_server_ids(lost_id.value());

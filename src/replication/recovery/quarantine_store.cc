@@ -290,6 +290,11 @@ bool QuarantineStore::AnswerInspection(const Inspection& inspection) {
           replica.summary;
     }
   }
+  response.set_has_unreadable_log(std::ranges::any_of(directories_, [&](const auto& directory) {
+    return log_states_[directory.name()].first_read_error_time &&
+           (directory.cluster_id() == 0 ||
+            directory.cluster_id() == inspection.request.cluster_id());
+  }));
   inspection.call->Respond(response);
   return true;
 }

@@ -64,6 +64,7 @@ void ReplicaReconstructor::OnDownloaded(bool may_retry,
     return;
   }
   Attempt& attempt = attempts_.front();
+  attempt.may_lack_blocks |= !may_retry;
   if (!copy.ok()) {
     environment_.runtime.logger.LogWarning(
         "Cannot copy tablet %d from the survivor %s: %s", attempt.request.record.tablet_id(),
@@ -94,9 +95,11 @@ void ReplicaReconstructor::MergeSnapshots() {
 
 void ReplicaReconstructor::OnMerged(absl::StatusOr<Snapshot> snapshot) {
   const Attempt& attempt = attempts_.front();
-  if (snapshot.ok() || !*attempt.has_read_error ||
-      environment_.GetTime() >= attempt.retry_deadline) {
+  if (snapshot.ok() || (!*attempt.has_read_error && !attempt.may_lack_blocks)) {
     return FinishAttempt(std::move(snapshot));
+  }
+  if (environment_.GetTime() >= attempt.retry_deadline) {
+    return FinishAttempt(absl::UnavailableError(snapshot.status().message()));
   }
   environment_.runtime.executor.ScheduleTimer(environment_.GetTime() + kRetryDelay,
                                               [this] { MergeSnapshots(); });

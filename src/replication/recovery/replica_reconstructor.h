@@ -19,7 +19,7 @@ class ReplicaReconstructor {
     Snapshot snapshot;
     LogIndex commit_index = 0;  // From before the forced commit.
     std::vector<proto::ServerAddress> survivors;
-    // Gets an intact equivalent of `snapshot`.
+    // Gets an intact equivalent of `snapshot`, or Unavailable if it may exist behind read errors.
     absl::AnyInvocable<void(absl::StatusOr<Snapshot>)> on_done;
   };
 
@@ -33,6 +33,7 @@ class ReplicaReconstructor {
     MonotonicTime retry_deadline;
     std::vector<Snapshot> snapshots;
     std::shared_ptr<std::atomic<bool>> has_read_error;  // In the last merge, on `request.snapshot`.
+    bool may_lack_blocks = false;  // A survivor's download had to accept read errors.
   };
 
   // The steps of the first of `attempts_`, in order.

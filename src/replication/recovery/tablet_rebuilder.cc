@@ -79,6 +79,14 @@ absl::Status MakeUpgradeRequiredError() {
       "upgrade their servers and the masters, and repeat the command");
 }
 
+absl::Status MakeReadErrorRefusal() {
+  return absl::FailedPreconditionError(
+      "its most recent replica is corrupt, and its survivors could not be read completely within "
+      "30 "
+      "s, so the others did not repair it. If the read errors can end, end them and repeat the "
+      "command; otherwise pass --accept-loss, which leaves some rows unreadable");
+}
+
 // An empty `refusal` means success.
 void AddResult(TabletId tablet_id, std::string refusal, proto::RecoverReplicasResponse& response) {
   proto::RecoverReplicasResponse::TabletResult& result = *response.add_results();
@@ -220,7 +228,9 @@ void TabletRebuilder::RecoverTablets(const CallRef& call, const absl::Status& fe
     }
     const std::optional<std::string>& directory_name = directory_names[id];
     std::string refusal;
-    if (!fetch_status.ok()) {
+    if (unreported_read_error_ids_.erase(tablet_id) != 0 && request.refuses_loss()) {
+      refusal = std::string(MakeReadErrorRefusal().message());
+    } else if (!fetch_status.ok()) {
       refusal = std::string(fetch_status.message());
     } else if (replica != nullptr || !directory_name) {
       refusal = CheckRecovery(replicas_, replica, request);
@@ -342,6 +352,13 @@ void TabletRebuilder::ReconstructSnapshot(TabletId tablet_id, const StoredCheckp
       environment_.runtime.logger.LogError("Cannot reconstruct the damaged rows of tablet %d: %s",
                                            tablet_id.value(), intact.status().ToString());
       if (!are_survivors_retained) return FinishRebuild(tablet_id, MakeUpgradeRequiredError());
+      const Call& call = *rebuilds_.at(tablet_id).calls.back();
+      if (absl::IsUnavailable(intact.status()) && call.request.refuses_loss()) {
+        if (call.server_call->deadline() <= environment_.GetTime()) {
+          unreported_read_error_ids_.insert(tablet_id);
+        }
+        return FinishRebuild(tablet_id, MakeReadErrorRefusal());
+      }
     }
     // A copy from an equally recent peer may have restored the replica during the attempt.
     if (HostedReplica* replica = replicas_.FindReplica(tablet_id);

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -62,6 +63,8 @@ class TabletRebuilder {
   RecoveryPreparer preparer_;
   ReplicaReconstructor reconstructor_;
   std::map<TabletId, Rebuild> rebuilds_;
+  // Read errors have defeated their joins after every call had timed out. The next one is told.
+  std::set<TabletId> unreported_read_error_ids_;
 };
 
 // See RecoveryService::BootstrapGroup().

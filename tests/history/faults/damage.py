@@ -118,9 +118,8 @@ class DamageProcedures:
                 with suppress(nyala.Error):
                     servers = client.get_cluster_status()["tservers"]
                     if set(addresses) <= {each["address"] for each in servers if each["live"]}:
-                        tablet_ids |= {
-                            each["tablet_id"] for each in client.recover_tablets(addresses)
-                        }
+                        tablets = client.recover_tablets(addresses, accept_loss=True)
+                        tablet_ids |= {each["tablet_id"] for each in tablets}
                 time.sleep(1)
         return len(tablet_ids)
 

@@ -10,10 +10,11 @@ using RecoveryResult = absl::StatusOr<std::vector<TabletRecoveryResult>>;
 
 // The masters forget a lost server once its replicas are replaced, and then refuse its address.
 absl::Status RunRecovery(SimulationContext& context, client::ClientCore& core,
-                         std::vector<std::string>& lost_addresses, bool is_dry_run) {
+                         std::vector<std::string>& lost_addresses, bool is_dry_run,
+                         bool accepts_loss = false) {
   if (lost_addresses.empty()) return absl::OkStatus();
   const auto result = context.WaitForResult<RecoveryResult>("RecoverTablets", [&](auto on_done) {
-    core.RecoverTablets(lost_addresses, is_dry_run, 10s, on_done);
+    core.RecoverTablets(lost_addresses, is_dry_run, 10s, on_done, accepts_loss);
   });
   if (absl::IsNotFound(result.status())) {
     std::erase_if(lost_addresses, [&](const std::string& address) {
@@ -22,6 +23,10 @@ absl::Status RunRecovery(SimulationContext& context, client::ClientCore& core,
   }
   NYALA_RETURN_IF_ERROR(result.status());
   for (const TabletRecoveryResult& tablet : *result) {
+    // Some of the injected read errors never end.
+    if (!accepts_loss && absl::StrContains(tablet.refusal, "--accept-loss")) {
+      return RunRecovery(context, core, lost_addresses, is_dry_run, /*accepts_loss=*/true);
+    }
     if (is_dry_run || !tablet.refusal.empty()) {
       return absl::UnavailableError(
           absl::StrCat("tablet ", tablet.tablet_id, " is not recovered: ", tablet.refusal));

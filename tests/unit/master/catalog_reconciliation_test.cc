@@ -71,7 +71,11 @@ class CatalogReconciliationTest : public ::testing::Test {
       *output.mutable_configuration() = ToProto(copy_.GetConfiguration(TabletId(2)));
     }
     TabletInventory inventory;
-    inventory.has_named_server = has_named_server_;
+    inventory.lost_names = lost_names_;
+    if (lost_names_.contains("4")) {
+      inventory.server_addresses[ServerId(4)] = "4";
+      inventory.lost_server_ids.emplace(4);
+    }
     for (const uint64_t server_id : {1, 2, 3}) {
       response.set_server_id(server_id);
       inventory.server_addresses[ServerId(server_id)] = std::to_string(server_id);
@@ -92,7 +96,7 @@ class CatalogReconciliationTest : public ::testing::Test {
     return ids;
   }
 
-  bool has_named_server_ = false;
+  std::set<std::string> lost_names_;
   ClusterModel copy_;
   ClusterModel result_model_;
   Catalog& result_ = result_model_.catalog;
@@ -142,15 +146,18 @@ TEST_F(CatalogReconciliationTest, GenerationsOfARangeAreNotMixed) {
   EXPECT_TRUE(result_.IsTabletDropped(TabletId(4)));
   EXPECT_FALSE(result_.IsTabletDropped(TabletId(5)));
   // One bucket of the visible generation is missing.
-  has_named_server_ = true;
+  lost_names_ = {"table-1"};
   Reconcile({{.id = 4, .has_rows = true}, {.id = 6}, {.id = 7, .bucket = 1}});
   EXPECT_THAT(ListAddedTablets(), ElementsAre(4, 1000));
 }
 
 // The witness records of release 0.4.0 have no addresses, so the survey can miss a server.
-TEST_F(CatalogReconciliationTest, BucketOnAnUnknownServerIsAwaitedUntilAServerIsNamed) {
+TEST_F(CatalogReconciliationTest, BucketOnAnUnknownServerIsAwaitedUntilItsTableIsNamed) {
   EXPECT_TRUE(absl::IsFailedPrecondition(TryReconcile({{.id = 4, .has_rows = true}})));
-  has_named_server_ = true;
+  lost_names_ = {"4", "other:1", "table-2"};
+  EXPECT_THAT(TryReconcile({{.id = 4, .has_rows = true}}).ToString(),
+              testing::HasSubstr("table-1 (table 'events')"));
+  lost_names_ = {"table-1"};
   Reconcile({{.id = 4, .has_rows = true}});
   EXPECT_THAT(ListAddedTablets(), ElementsAre(4, 1000));
   // The remainder of an unfinished creation has no rows.

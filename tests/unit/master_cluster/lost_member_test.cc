@@ -40,9 +40,10 @@ class LostMemberTest : public ::testing::Test {
   }
 
   // Returns the refusal.
-  std::string RecoverTablet(const std::vector<int>& lost_indexes) {
+  std::string RecoverTablet(const std::vector<int>& lost_indexes, bool accepts_loss = false) {
     cluster_.world.RunFor(5s);
     proto::RecoverTabletsRequest request;
+    request.set_accepts_loss(accepts_loss);
     for (const int index : lost_indexes) {
       request.add_lost_addresses(cluster_.tservers[index].GetAddress());
     }
@@ -137,9 +138,9 @@ TEST_F(LostMemberTest, UnreadableReplicaIsRetainedIfAnOlderCandidateReplacesIt) 
   cluster_.tservers[1].node.Start();
   cluster_.world.RunFor(15s);
   for (int attempt = 0; attempt < 6; ++attempt) {
-    ASSERT_THAT(RecoverTablet({0, 1}), HasSubstr("read errors"));
+    ASSERT_THAT(RecoverTablet({0, 1}, /*accepts_loss=*/true), HasSubstr("read errors"));
   }
-  EXPECT_EQ(RecoverTablet({0, 1}), "");
+  EXPECT_EQ(RecoverTablet({0, 1}, /*accepts_loss=*/true), "");
   cluster_.world.RunFor(60s);
   simulation::SimulatedDisk& disk = cluster_.tservers[2].node.disk();
   disk.SetReadFault(nullptr);

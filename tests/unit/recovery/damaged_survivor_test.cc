@@ -75,11 +75,12 @@ class DamagedSurvivorTest : public SimulatedClusterFixture,
   }
 
   // Repeats the command every second while it is refused.
-  TabletRecoveryResult RecoverTablet(int max_attempt_count = 60) {
+  TabletRecoveryResult RecoverTablet(int max_attempt_count = 60, bool accepts_loss = false) {
     while (true) {
       const auto results =
           client().Run<absl::StatusOr<std::vector<TabletRecoveryResult>>>([&](auto on_done) {
-            client().core().RecoverTablets(lost_servers_, /*is_dry_run=*/false, 60s, on_done);
+            client().core().RecoverTablets(lost_servers_, /*is_dry_run=*/false, 60s, on_done,
+                                           accepts_loss);
           });
       if (results.value().at(0).refusal.empty() || --max_attempt_count == 0) return results->at(0);
       world().RunFor(1s);
@@ -264,9 +265,29 @@ TEST_P(DamagedSurvivorTest, JoinOutlastsATransientReadErrorOnTheSource) {
   EXPECT_TRUE(client().ScanSorted().value() == rows_);
 }
 
+TEST_P(DamagedSurvivorTest, JoinIsRefusedUntilALongReadErrorOnTheOtherSurvivorEnds) {
+  LoseMajorityWithTransientReadError(/*is_on_source=*/false, /*error_duration=*/200s);
+  RecoverTablet(/*max_attempt_count=*/1);
+  world().RunFor(60s);
+  EXPECT_THAT(RecoverTablet(/*max_attempt_count=*/1).refusal, testing::HasSubstr("--accept-loss"));
+  const TabletRecoveryResult result = RecoverTablet(/*max_attempt_count=*/200);
+  ASSERT_EQ(result.refusal, "");
+  EXPECT_FALSE(result.is_corrupt);
+  EXPECT_TRUE(client().ScanSorted().value() == rows_);
+}
+
+TEST_P(DamagedSurvivorTest, JoinIsRefusedUntilALongReadErrorOnTheSourceEnds) {
+  LoseMajorityWithTransientReadError(/*is_on_source=*/true, /*error_duration=*/100s);
+  const TabletRecoveryResult result = RecoverTablet(/*max_attempt_count=*/200);
+  ASSERT_EQ(result.refusal, "");
+  EXPECT_FALSE(result.is_corrupt);
+  EXPECT_TRUE(client().ScanSorted().value() == rows_);
+}
+
 TEST_P(DamagedSurvivorTest, JoinThatALongReadErrorDefeatsChangesNoFile) {
   LoseMajorityWithTransientReadError(/*is_on_source=*/true, /*error_duration=*/50s);
-  const TabletRecoveryResult result = RecoverTablet(/*max_attempt_count=*/70);
+  const TabletRecoveryResult result =
+      RecoverTablet(/*max_attempt_count=*/70, /*accepts_loss=*/true);
   ASSERT_EQ(result.refusal, "");
   ASSERT_EQ(result.survivor_address, survivors_[0]);
   EXPECT_TRUE(result.is_corrupt);
@@ -286,14 +307,15 @@ TEST_P(DamagedSurvivorTest, UnreadableBlocksOfASurvivorShareOneTimeout) {
                  offset % kStrideBytes + size >= kStrideBytes;
         });
   }
-  ASSERT_EQ(RecoverTablet(/*max_attempt_count=*/70).refusal, "");
+  ASSERT_EQ(RecoverTablet(/*max_attempt_count=*/70, /*accepts_loss=*/true).refusal, "");
   EXPECT_EQ(ReadRetainedFiles().size(), 1);
 }
 
 TEST_P(DamagedSurvivorTest, SurvivorWhosePersistentReadErrorOverlapsIsRetained) {
   LoseMajority(/*replication_factor=*/5);
   for (const std::string& address : survivors_) MakeByteUnreadable(address, 50'000);
-  const TabletRecoveryResult result = RecoverTablet(/*max_attempt_count=*/70);
+  const TabletRecoveryResult result =
+      RecoverTablet(/*max_attempt_count=*/70, /*accepts_loss=*/true);
   ASSERT_EQ(result.refusal, "");
   EXPECT_TRUE(result.is_corrupt);
   EXPECT_EQ(ReadRetainedFiles().size(), 1);
@@ -337,7 +359,7 @@ TEST_P(DamagedSurvivorTest, SurvivorWhoseDamageOverlapsIsRetained) {
 TEST_P(DamagedSurvivorTest, TabletThatIsRebuiltDuringReadErrorsHasAllRowsOnceTheyEnd) {
   LoseMajorityWithALaggingSurvivor();
   MakeExtentsUnreadable(survivors_[0]);
-  ASSERT_EQ(RecoverTablet(/*max_attempt_count=*/6).refusal, "");
+  ASSERT_EQ(RecoverTablet(/*max_attempt_count=*/6, /*accepts_loss=*/true).refusal, "");
   world().RunFor(60s);
   ASSERT_EQ(LocateId(0).voter_addresses.size(), 5);
   GetNode(survivors_[0]).disk().SetReadFault(nullptr);
@@ -371,7 +393,7 @@ TEST_P(DamagedSurvivorTest, MostRecentSurvivorIsChosenAlthoughItsIndexIsUnreadab
   MakeByteUnreadable(survivors_[0],
                      GetNode(survivors_[0]).disk().SaveImage().files.at(path).size() - 1);
   const std::string intact_file = ReadExtentFile(survivors_[1]);
-  const TabletRecoveryResult result = RecoverTablet(/*max_attempt_count=*/6);
+  const TabletRecoveryResult result = RecoverTablet(/*max_attempt_count=*/6, /*accepts_loss=*/true);
   ASSERT_EQ(result.refusal, "");
   EXPECT_TRUE(result.is_corrupt);
   EXPECT_EQ(client().GetAmount(kRowCount), 7);

@@ -79,9 +79,11 @@ class MasterRecoveryTest : public SimulatedClusterFixture {
     return {&owner, owner.Write(Operation::kInsert, pairs).timestamp};
   }
 
-  absl::StatusOr<std::vector<TabletRecoveryResult>> DeclareLost(const Findings& addresses) {
-    return client().Run<absl::StatusOr<std::vector<TabletRecoveryResult>>>(
-        [&](auto on_done) { client().core().RecoverTablets(addresses, false, 60s, on_done); });
+  absl::StatusOr<std::vector<TabletRecoveryResult>> DeclareLost(const Findings& addresses,
+                                                                bool accepts_loss = false) {
+    return client().Run<absl::StatusOr<std::vector<TabletRecoveryResult>>>([&](auto on_done) {
+      client().core().RecoverTablets(addresses, false, 60s, on_done, accepts_loss);
+    });
   }
 
   absl::Status SetServerMode(const std::string& address, ServerMode mode) {

@@ -202,7 +202,10 @@ TEST_F(LostBucketTest, WriteBehindAPartitionSurvivesTheRefusedRecovery) {
 
 TEST_F(LostBucketTest, BucketsOfANamedServerBecomeEmptyAndTheOthersKeepTheirRows) {
   GetNode(address_).Crash(CrashKind::kKill);
-  const Findings findings = RecoverFromBackup(backup_, {address_});
+  StartMastersOnBackup(backup_);
+  EXPECT_THAT(RunRecovery({address_}),
+              HasError(absl::StatusCode::kFailedPrecondition, "table-1 (table 'events')"));
+  const Findings findings = RecoverMasters({address_, "table-1"});
   EXPECT_THAT(findings, Contains(HasSubstr("is banned for good")).Times(1));
   EXPECT_THAT(findings, Contains(HasSubstr("has lost all rows of 3 of its 12 tablets")));
   EXPECT_EQ(ScanByName("events").value(), other_rows_);
@@ -220,7 +223,7 @@ TEST_F(LostBucketTest, EarlierSnapshotOfAnUnalteredTableIsRefused) {
 
 TEST_F(LostBucketTest, BanOutlivesTheRecoveredCatalog) {
   GetNode(address_).Crash(CrashKind::kKill);
-  RecoverFromBackup(backup_, {address_});
+  RecoverFromBackup(backup_, {address_, "table-1"});
   ASSERT_THAT(client().Write(Operation::kInsert, {{200, 7}}), IsOk());
   CrashMasters();
   for (const char* name : {"tserver0", "tserver1", "tserver2", "tserver3"}) {
@@ -240,7 +243,7 @@ TEST_F(LostBucketTest, LostBucketRevivesNoDroppedRange) {
   ASSERT_THAT(client().AlterTable({.drop_ranges = {MakeRange(0, 200)}}), IsOk());
   world().RunFor(10s);
   GetNode(address_).Crash(CrashKind::kKill);
-  EXPECT_THAT(RecoverFromBackup(backup_, {address_}),
+  EXPECT_THAT(RecoverFromBackup(backup_, {address_, "table-1"}),
               Contains(HasSubstr("1 added and 2 dropped ranges")));
 }
 
@@ -373,18 +376,73 @@ TEST_F(UnfinishedAlterationTest, DropInAKnownRangeOfANamedServerNeverTakesEffect
   ExpectLostDropTakesNoEffect(BackUpMaster());
 }
 
-// An expected failure: see journal/decisions/master-recovery-needs-every-server.md.
-TEST_F(UnfinishedAlterationTest, KnownIssueForcedRecoveryFromQuarantineCompletesTheDrop) {
+TEST_F(UnfinishedAlterationTest, ForcedRecoveryFromQuarantineCompletesTheDropOnlyIfThatIsAccepted) {
   const DiskImage backup = BackUpMaster();
   InterruptAlteration({.drop_columns = {"amount"}});
   simulation::QuarantineManually(GetNode(altered_address_).disk(), world().random());
   GetNode(altered_address_).Start();
   RecoverFromBackup(backup, {altered_address_});
   ASSERT_THAT(OpenOtherClient().Write(Operation::kUpsert, {{190, 7}}), IsOk());
-  EXPECT_EQ(DeclareLost({altered_address_}).value().at(0).refusal, "");
+  for (const bool is_restarted : {false, false, true}) {
+    if (is_restarted) {
+      GetNode(altered_address_).Crash(CrashKind::kPowerLoss);
+      GetNode(altered_address_).Start();
+      world().RunFor(10s);
+    }
+    EXPECT_THAT(DeclareLost({altered_address_}).value().at(0).refusal,
+                HasSubstr("drop of column 'amount'"));
+    world().RunFor(10s);
+    EXPECT_EQ(OpenOtherClient().GetAmount(190), 7);
+  }
+
+  EXPECT_EQ(DeclareLost({altered_address_}, /*accepts_loss=*/true).value().at(0).refusal, "");
   world().RunFor(10s);
-  const size_t column_count = OpenOtherClient().table().GetDescription()->schema->column_count();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(column_count, 2), "column_count");
+  TestClient& reader = OpenOtherClient();
+  EXPECT_EQ(reader.table().GetDescription()->schema->column_count(), 1);
+  EXPECT_THAT(reader.GetRows({190, 200}), IsOk());
+}
+
+TEST_F(UnfinishedAlterationTest, SecondRecoveryAdoptsNoDropFromARefusedImport) {
+  const DiskImage backup = BackUpMaster();
+  InterruptAlteration({.drop_columns = {"amount"}});
+  simulation::QuarantineManually(GetNode(altered_address_).disk(), world().random());
+  GetNode(altered_address_).Start();
+  RecoverFromBackup(backup, {altered_address_});
+  ASSERT_THAT(OpenOtherClient().Write(Operation::kUpsert, {{190, 7}}), IsOk());
+  ASSERT_NE(DeclareLost({altered_address_}).value().at(0).refusal, "");
+  RecoverFromBackup(backup);
+  ASSERT_EQ(OpenOtherClient().table().GetDescription()->schema->column_count(), 2);
+  EXPECT_EQ(OpenOtherClient().GetAmount(190), 7);
+  EXPECT_EQ(DeclareLost({altered_address_}, /*accepts_loss=*/true).value().at(0).refusal, "");
+  world().RunFor(10s);
+  EXPECT_THAT(OpenOtherClient().GetRows({190, 200}), IsOk());
+}
+
+TEST_F(MasterRecoveryTest, TableWhoseOnlyTabletWasJustRebuiltKeepsThreeReplicas) {
+  const DiskImage backup = BackUpMaster();
+  TableDefinition definition = DefineHashTable(0);
+  definition.hash_columns.clear();
+  CreateTable(definition, MakePairs(0, 10));
+  world().RunFor(2s);
+  Names lost_addresses = LocateId(0).voter_addresses;
+  const std::string survivor_address = lost_addresses.back();
+  lost_addresses.pop_back();
+  Names spare_addresses;
+  for (const auto& server : client().CheckCluster().status.tservers) {
+    if (server.address == survivor_address) continue;
+    if (std::ranges::count(lost_addresses, server.address) == 0)
+      spare_addresses.push_back(server.address);
+    GetNode(server.address).Crash(CrashKind::kKill);
+  }
+  world().RunFor(10s);
+  ASSERT_EQ(DeclareLost(lost_addresses).value().at(0).refusal, "");
+  CrashMasters();
+  for (const std::string& address : spare_addresses) GetNode(address).Start();
+  RecoverFromBackup(backup, lost_addresses);
+
+  TestClient& reader = AddClient();
+  ASSERT_THAT(reader.OpenTable("recovered_1"), IsOk());
+  EXPECT_EQ(reader.table().GetDescription()->replication_factor, 3);
 }
 
 TEST_F(UnfinishedAlterationTest, RecoverySoonAfterAnotherReusesNoSchemaVersionOrColumnId) {

@@ -201,7 +201,8 @@ TEST_F(SplitRecoveryTest, LostChildIsReplacedByAnEmptyTabletWithItsBounds) {
   });
   ASSERT_LT(expected.at(0).first, 100);
   GetNode(lost_address).Crash(CrashKind::kKill);
-  EXPECT_THAT(RecoverFromBackup(backup, {lost_address}), Contains(HasSubstr("has lost all rows")));
+  EXPECT_THAT(RecoverFromBackup(backup, {lost_address, "table-1"}),
+              Contains(HasSubstr("has lost all rows")));
   EXPECT_EQ(ScanByName("events").value(), expected);
 
   ASSERT_THAT(client().Write(Operation::kUpsert, MakePairs(0, 200, 1)), IsOk());

@@ -102,20 +102,26 @@ class UnreadableLogTest : public SimulatedClusterFixture {
   }
 
   // Names the first `lost_count` servers. Returns the last refusal for table `events`.
-  std::string RecoverTablets(int lost_count, int attempt_count = 12) {
+  std::string RecoverTablets(int lost_count, int attempt_count = 12, bool accepts_loss = false) {
     std::string refusal = "no result";
     for (int attempt = 0; attempt < attempt_count; ++attempt) {
       world().RunFor(5s);
       const auto results =
           client().Run<absl::StatusOr<std::vector<TabletRecoveryResult>>>([&](auto on_done) {
             client().core().RecoverTablets({addresses_.begin(), addresses_.begin() + lost_count},
-                                           /*is_dry_run=*/false, 60s, on_done);
+                                           /*is_dry_run=*/false, 60s, on_done, accepts_loss);
           });
       for (const TabletRecoveryResult& result : results.value()) {
         if (result.table_name == "events") refusal = result.refusal;
       }
     }
     return refusal;
+  }
+
+  // However long the read errors last, the command is refused until the operator accepts the loss.
+  std::string RecoverWithLoss(int lost_count) {
+    EXPECT_THAT(RecoverTablets(lost_count), HasSubstr("--accept-loss"));
+    return RecoverTablets(lost_count, /*attempt_count=*/12, /*accepts_loss=*/true);
   }
 
   // Returns after the cluster has had the time to remove unneeded files.
@@ -254,7 +260,7 @@ TEST_F(UnreadableLogTest, QuarantineOfAnUnreadableCheckpointKeepsTheReadableRows
   LoseMajority();
   EXPECT_EQ(PlanRecovery().unreadable_log_address, damaged_address_);
   QuarantineServer(damaged_address_);
-  EXPECT_EQ(RecoverTablets(3), "");
+  EXPECT_EQ(RecoverWithLoss(3), "");
   ExpectRows("events", MakePairs(0, 110));
   ExpectRows("other", MakePairs(0, 200));
 }
@@ -271,6 +277,20 @@ TEST_F(UnreadableLogTest, RecoveryOutlastsTransientErrorsOfEntriesThatNoCandidat
   ExpectRows("events", MakePairs(0, 3000));
 }
 
+TEST_F(UnreadableLogTest, RecoveryOutlastsLongErrorsOfALiveOrQuarantinedLog) {
+  CreateTablet("events", 3);
+  GetNode(addresses_[1]).Crash(CrashKind::kKill);
+  FailReadsOfRecords(
+      [&] { ASSERT_THAT(client().Write(Operation::kInsert, MakePairs(10, 3000)), IsOk()); });
+  LoseMajority();
+  EXPECT_THAT(RecoverTablets(2, /*attempt_count=*/24), HasSubstr("--accept-loss"));
+  QuarantineServer(damaged_address_);
+  EXPECT_THAT(RecoverTablets(3, /*attempt_count=*/24), HasSubstr("--accept-loss"));
+  EndReadErrors();
+  EXPECT_EQ(RecoverTablets(3), "");
+  ExpectRows("events", MakePairs(0, 3000));
+}
+
 TEST_F(UnreadableLogTest, UnreadableEntriesThatNoCandidateHasAreRetained) {
   CreateTablet("events", 3);
   const uint64_t tablet_id = LocateId(0).tablet_id;
@@ -280,7 +300,7 @@ TEST_F(UnreadableLogTest, UnreadableEntriesThatNoCandidateHasAreRetained) {
       [&] { timestamp = client().Write(Operation::kInsert, MakePairs(10, 3000)).timestamp; });
   LoseMajority();
   EXPECT_EQ(PlanRecovery().unreadable_log_address, damaged_address_);
-  EXPECT_EQ(RecoverTablets(2), "");
+  EXPECT_EQ(RecoverWithLoss(2), "");
   ExpectRows("other", MakePairs(0, 200));
   EndReadErrors();
   ASSERT_FALSE(HasDamagedLog());
@@ -307,7 +327,7 @@ TEST_F(UnreadableLogTest, RecoveryDoesNotWaitForUnreadableEntriesThatACandidateH
 
 TEST_F(UnreadableLogTest, CorruptSoleSurvivorWithAnUnreadableLogKeepsTheReadableRows) {
   LoseAllButACorruptSurvivor();
-  ASSERT_EQ(RecoverTablets(2), "");
+  ASSERT_EQ(RecoverWithLoss(2), "");
   EXPECT_EQ(client().GetAmount(10), 100);
   ExpectRows("other", MakePairs(0, 200));
 }
@@ -323,7 +343,7 @@ TEST_F(UnreadableLogTest, CorruptSoleSurvivorKeepsItsEntriesUntilTheReadErrorsEn
 TEST_F(UnreadableLogTest, CorruptQuarantinedReplicaKeepsItsReadableRows) {
   LoseAllButACorruptSurvivor();
   QuarantineServer(damaged_address_);
-  ASSERT_EQ(RecoverTablets(3), "");
+  ASSERT_EQ(RecoverWithLoss(3), "");
   EXPECT_EQ(client().GetAmount(10), 100);
   EXPECT_TRUE(absl::IsDataLoss(client().ScanSorted().status()));
 }
