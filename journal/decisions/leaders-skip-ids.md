@@ -19,5 +19,9 @@ skipped ranges, because it takes any other unknown ID for a dropped tablet, and 
 `DdlFailoverTest.AlterationHappensOnceInEveryTablet` could no longer count its effects. The leader that begins an operation now decides. So if a copy is taken during
 an addition of ranges, and only the lost history refuses that addition, that history's next version can repeat.
 
-**Cost.** DDL waits for one more commit after an election, and the leader decodes each table's schema once. The catalog grows by two numbers for each leader that
+**A second one.** The leader skipped in its first step, when a restarted master knows no tablet server, and so used its own clock. An independent model tester
+started a master one hour ahead. The next recovery then gave an altered table a lower version, which a running client ignored, and its scan lacked a range. The leader now waits
+for a majority of the tablet servers, or until none is unknown. Without a live one it takes a random gap, and skips again later (`CatalogRollbackTest.FastClockOfARestartedMasterMovesNoId`).
+
+**Cost.** DDL waits for one more commit after an election, and after a restart of the masters for the tablet servers' heartbeats, and the leader decodes each table's schema once. The catalog grows by two numbers for each leader that
 has created tablets. After the first election, new tablets have IDs of 16 digits, which take 8 bytes as a varint instead of 1 to 3. Their effect on throughput was not measured.

@@ -1,6 +1,8 @@
 // Keeps a catalog that was rolled back from assigning the numbers of its lost history again.
 #pragma once
 
+#include <optional>
+
 #include "master/master_context.h"
 
 namespace nyala::master {
@@ -18,12 +20,15 @@ class IdSkipper {
   bool SkipIds();
 
  private:
-  uint64_t ChooseFirstId() const;
+  bool IsSkipApplied() const { return skip_index_ != 0 && skip_index_ <= context_.applied_index; }
+  std::optional<int64_t> FindClusterTime() const;  // In microseconds.
+  uint64_t ChooseFirstId(int64_t time) const;
   uint32_t ChooseFirstSchemaNumber() const;
 
   MasterContext& context_;
   const bool is_first_leader_;
   LogIndex skip_index_ = 0;
+  bool has_used_time_ = false;  // A skip without any live tablet server is repeated.
 };
 
 }  // namespace nyala::master

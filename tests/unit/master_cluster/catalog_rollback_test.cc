@@ -43,6 +43,24 @@ TEST(CatalogRollbackTest, LeaderThatLacksAReportedTabletQuarantinesItsCatalog) {
   ExpectForgottenTabletQuarantinesTheCatalog(cluster, table);
 }
 
+TEST(CatalogRollbackTest, FastClockOfARestartedMasterMovesNoId) {
+  TestCluster cluster(3);
+  cluster.InitializeCluster();
+  cluster.world.RunFor(5s);
+  for (TestServer& server : cluster.tservers) server.node.Pause();
+  for (TestServer& master : cluster.masters) {
+    master.node.Crash(simulation::CrashKind::kKill);
+    master.node.clock().SetWallSkew(1h);
+    master.node.Start();
+  }
+  cluster.world.RunFor(1s);
+  for (TestServer& server : cluster.tservers) server.node.Resume();
+  const uint64_t table_id = cluster.CreateTable(MakeCreateRequest("a", 1)).value().table_id();
+  const uint64_t time = cluster.tservers[0].node.runtime().clock.GetWallTimeNanos() / 1000;
+  EXPECT_LE(table_id, time);
+  EXPECT_GT(table_id, time - 60'000'000);
+}
+
 TEST(CatalogRollbackTest, TabletThatIsReportedAfterLaterDdlHasKeptItsId) {
   TestCluster cluster(1);
   cluster.InitializeCluster();
