@@ -13,5 +13,10 @@ without any checkpoint.
 
 **Test.** `StandbyTest.RowsArriveWhileTheSourceLacksItsMasters`.
 
+**A new bug, not fixed.** A second tester restored the source from a copy that was taken just before the outage. No counter covers the rows of the skipped rounds,
+so the standby kept 100 rows that the restore had undone, without an error (`standby_keeps_undone_rows_of_master_outage`). Before, that was limited to about a second.
+A fix must store that such rows exist, roll them back when the masters return, and read them again. It was not attempted. The change stays, since the
+old bug lost rows in the plain loss of a site, and this one needs a restore as well. The status also shows only the lag during the outage, and no error.
+
 **Remains.** A new session, an alteration, and the drop of a range that another one replaces still need the masters. So a replicator that restarts during
 the outage, or is in the middle of such DDL at its start, waits for them.
