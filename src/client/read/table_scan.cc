@@ -364,8 +364,8 @@ class TableScan : public PlannedScan,
     if (buffer_ && remaining_row_count_ > 0) {
       batch = buffer_->TakeBatch();
       if (batch) {
-        if (absl::Status status = CheckDeleteVersions(plan_, *batch); !status.ok()) {
-          return Fail(std::move(status));
+        if (const absl::Status status = CheckDeleteVersions(plan_, *batch); !status.ok()) {
+          return Fail(status);
         }
       }
       if (batch && batch->row_count() > remaining_row_count_) {
