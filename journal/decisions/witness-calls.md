@@ -43,7 +43,8 @@ Those two tables are of a prototype that asked all five witnesses for urgent wri
 | Calm for 16 s, three alternating pairs | 85,000; 94,000; 118,000 | 36,000; 44,000; 32,000 | 119; 120; 125 to 109; 121; 106 | p50 of 30; 35; 32 to 31; 36; 30 |
 
 The outages were 0.54 and 0.44 s against 0.81 s in the long calm runs, and 0.65; 0.75; 0.71 against 0.50; 0.66; 0.57 s in the short ones. `dense` has too few peers for rounds.
-In one pair each, the p50 of `small-writes` went from 2.1 to 1.9 ms, and that of `point-reads` from 0.36 to 0.42 ms.
+In one pair each, the p50 of `small-writes` went from 2.1 to 1.9 ms, and that of `point-reads` from 0.36 to 0.42 ms. Per server CPU-second, `SeparateClients/32/` served
+22,600; 24,200; 29,300 gets before and 24,900; 21,700; 23,400 after, and 8,300; 7,400; 8,400 writes against 7,200; 8,100; 8,000. The ranges overlap, so a small cost is neither shown nor excluded.
 
 ## What failed
 
