@@ -94,6 +94,8 @@ A fixed two workers for the copies halved their waits for a worker, but the zone
 
 ## What stands in the way
 
+[At full size](full-size-after-stall-fixes.md), the zone's repair now takes 7.7 s, with 98% of the replicas installed after 3 s.
+
 - The leader master's loop is still saturated, now by 60 us of work for each replica, mostly cache misses: reports 26%, planning 21%, sockets 15%, the search for garbage 8%, leader counts 8%, the catalog 6%.
   Each replica passes through three configurations, which three replicas report. Two costs of that profile were removed afterwards, and not measured alone:
   each large report of new replicas caused a check of its server's whole inventory, and the planners visited a tablet both at its report and at the catalog's change.
