@@ -1,6 +1,6 @@
 """Prints the latency of synced 4 KiB writes beside evenly paced bulk writes, without Nyala.
 
-No acknowledged write can be faster than such a sync, so this bounds a workload's outage on a disk.
+No acknowledged write can be faster than such a sync, so it is a lower bound for a disk's stalls.
 """
 
 import argparse

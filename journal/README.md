@@ -43,6 +43,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Scans that followers serve](decisions/follower-scans.md)
 - [Pacing small frames](decisions/frame-pacing.md)
 - [Failover at 400,000 rows/s on one machine](decisions/full-load-failover.md)
+- [Where the time goes at full size, after the fixes for stalls](decisions/full-size-after-stall-fixes.md)
 - [Where the time goes at full size](decisions/full-size-baseline.md)
 - [Gets fail with a live majority once too few witnesses answer](decisions/get-needs-witnesses.md)
 - [Grants](decisions/grants.md)
@@ -52,6 +53,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [The history test](decisions/history-test.md)
 - [The CPU of an idle server with 32 peers](decisions/idle-heartbeats.md)
 - [The Java client and its connectors](decisions/java-client.md)
+- [Jobs without a writer name share one fence, and running ones fall back to their own](decisions/jobs-share-a-fence.md)
 - [Repairing a large tablet under full load](decisions/large-tablets.md)
 - [The leader resolves writes to full rows](decisions/leader-evaluates-writes.md)
 - [A new leader of the masters skips IDs](decisions/leaders-skip-ids.md)
@@ -72,8 +74,10 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [The metrics library](decisions/metrics.md)
 - [Failures of several links or servers](decisions/multiple-failures.md)
 - [Name resolution and hosts with several addresses](decisions/name-resolution.md)
+- [Reacting to the stalls of noisy machines](decisions/noisy-machines.md)
 - [Exporting a damaged replica offline](decisions/offline-export.md)
 - [One event loop per server](decisions/one-event-loop.md)
+- [The write throttle steers by latency, and rejects until its rejections are replaced](decisions/overload-latency.md)
 - [Back pressure starts in the client's window, and large requests wait in their sockets](decisions/overload.md)
 - [200 servers on each machine](decisions/packed-servers.md)
 - [Packets and syncs per row](decisions/packets-per-row.md)
@@ -99,6 +103,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Retry records live in each tablet, and are pruned lazily](decisions/retry-records.md)
 - [Names that pass to another column or table](decisions/reused-names.md)
 - [Rolling ranges, and bucket counts per range](decisions/rolling-ranges.md)
+- [One sync per round on real machines](decisions/round-alignment.md)
 - [One row encoding from the client to the memtable](decisions/row-encoding.md)
 - [What only showed with hundreds and thousands of servers](decisions/scale-runs.md)
 - [Witnesses, early suspicion and demotion at 300 and 3,000 servers](decisions/scale-with-witnesses.md)
@@ -127,12 +132,14 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A verdict from the actual witness lists](decisions/verdict-from-witness-lists.md)
 - [Version columns, scans of changes, and backups](decisions/versions-and-changes.md)
 - [The write-ahead log: torn tails, recycling and prewriting](decisions/wal-design.md)
+- [Fewer witness calls under load](decisions/witness-calls.md)
 - [Witnessing a write before acknowledging it](decisions/witnesses.md)
 - [Writes wait for memory, oldest first, and refusals are paced](decisions/write-admission.md)
 - [Where a `freight` row's CPU time goes](decisions/write-path-profile.md)
 - [Write rounds](decisions/write-rounds.md)
 - [Why writes stalled in the steady state](decisions/write-stalls.md)
 - [The client delays and rejects whole writes](decisions/write-throttle.md)
+- [The repair of a zone](decisions/zone-repair.md)
 
 ## Bugs
 
@@ -164,6 +171,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A comma in the first quoted name counted as padding](bugs/byte-order-mark-strips-cell-spaces.md)
 - [A C or Java condition was read in the units of a dropped column](bugs/c-scan-stale-condition.md)
 - [`cluster recover` never succeeded after repeated recoveries of the masters](bugs/chained-master-recoveries-outrun-the-clock.md)
+- [A scan of changes gave deletes without their versions](bugs/change-scan-lacks-version.md)
 - [`nyala table changes` spelled a dropped range's bounds unlike its rows](bugs/changes-command-misspells-dropped-range.md)
 - [`cluster check` passed although two masters were full](bugs/check-misses-full-masters.md)
 - [`cluster check` reported a refused certificate or role as a fault of the cluster](bugs/check-reports-refusal-as-outage.md)
@@ -187,6 +195,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A CSV directory was refused if it supplied a key column](bugs/csv-partition-key-refused.md)
 - [Ctrl-C did not interrupt a writer that threads share](bugs/ctrl-c-shared-writer.md)
 - [A cut link between a leader and the only spare server blocked repair](bugs/cut-link-to-spare-blocked-repair.md)
+- [A cut-off leader with a delayed follower takes three elections](bugs/cut-off-leader-with-a-delayed-follower.md)
 - [A damaged log delayed a start by minutes, and SIGTERM did not end it](bugs/damaged-log-delays-start.md)
 - [A flipped bit in a manifest restored wrong rows](bugs/damaged-manifest-restores-wrong-rows.md)
 - [A tablet that was rebuilt from a damaged survivor kept one replica](bugs/damaged-survivor-is-never-replicated.md)
@@ -203,6 +212,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Any stopped server made short rolling ranges reject current rows](bugs/down-server-delays-rolling-ranges.md)
 - [A server that is down while the masters are replaced keeps them as witnesses](bugs/down-server-keeps-removed-witnesses.md)
 - [A drain released a disk with the only replicas of an omitted range](bugs/drain-ignores-omitted-replicas.md)
+- [A drain succeeded for a server whose omitted replicas were unknown](bugs/drain-overlooks-unreported-replicas.md)
 - [A drain reported success while the server held replicas](bugs/drain-succeeds-after-address-change.md)
 - [Retired servers stopped the expiry of ranges](bugs/drained-servers-stop-range-expiry.md)
 - [A master of 0.5.0 acknowledged a change of `auto_split`, and ignored it](bugs/earlier-master-ignored-auto-split.md)
@@ -225,8 +235,10 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Read errors at a start dropped intact log records for good](bugs/flaky-reads-at-boot-lose-rows.md)
 - [Parameters of `nyala serve` got wrong types and values](bugs/flight-parameters-changed-values.md)
 - [A restored Flink job without checkpoints reverted its last changes](bugs/flink-bounded-restore-reverts-rows.md)
+- [Readers missed a row whose update a Flink checkpoint had split](bugs/flink-checkpoint-hides-updated-row.md)
 - [A Flink checkpoint completed after a failed write](bugs/flink-checkpoint-passes-failed-write.md)
 - [A compiled Flink plan bypassed the refusal of mini-batches](bugs/flink-compiled-plan-leaves-stale-row.md)
+- [The replay of a Flink DataStream program left the rows of its failed attempt](bugs/flink-datastream-replay-leaves-rows.md)
 - [The Flink sink took the updates of a deduplication for retractions](bugs/flink-deduplication-is-retracted.md)
 - [The Flink SQL sink applied an update as a delete and an insert](bugs/flink-filtered-update-deletes-row.md)
 - [With `ignore-update-before`, the updates of a Flink join erased omitted columns](bugs/flink-ignore-update-before-erases-columns.md)
@@ -249,6 +261,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A forced recovery applied replaced entries, and printed a false time](bugs/forced-recovery-applies-replaced-entries.md)
 - [`cluster recover` chose a stale or a damaged survivor](bugs/forced-recovery-chooses-wrong-survivor.md)
 - [Three cases in which `cluster recover` left a table unusable](bugs/forced-recovery-dead-ends.md)
+- [A forced recovery gave up data that could still be saved](bugs/forced-recovery-gives-up-data-unasked.md)
 - [A forced recovery lost rows of which an intact record existed](bugs/forced-recovery-ignores-intact-entries.md)
 - [A forgotten split parent was copied again, and the checker missed a vote](bugs/forgotten-parent-is-copied-again.md)
 - [A forked child kept its parent's sockets, and destroyed its DuckDB](bugs/forked-child-keeps-client-resources.md)
@@ -287,6 +300,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A blocking write of a shared Java table outlasted its timeout](bugs/java-write-exceeds-timeout.md)
 - [JDBC shifts timestamps in a JVM outside UTC](bugs/jdbc-timestamps-shift-outside-utc.md)
 - [JDBC truncates a number that an integer parameter cannot hold](bugs/jdbc-truncates-integer-parameters.md)
+- [JDBC dropped the microseconds of a parameter, and the fraction of a limit](bugs/jdbc-truncates-timestamps-and-limits.md)
 - [A join wrote long keys into its indexes](bugs/join-keeps-long-index-keys.md)
 - [A server that was probed while it joined became a witness only a second later](bugs/joining-server-is-no-witness.md)
 - [The JSON key `_id` replaced `id`](bugs/json-key-overwrites-column.md)
@@ -310,6 +324,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Pushdown from pyarrow and Polars changed results](bugs/library-pushdown-changed-results.md)
 - [Light packet loss delays scans](bugs/light-packet-loss-delays-scans.md)
 - [A scan with a limit gave other rows each time](bugs/limit-scan-repetition.md)
+- [Loaded servers sync and call their witnesses constantly](bugs/loaded-servers-sync-and-call-witnesses-constantly.md)
 - [`nyala local start` accepted the servers of another directory](bugs/local-start-uses-other-cluster.md)
 - [Damage near an election cost a tablet all later entries](bugs/log-damage-near-election.md)
 - [Two kinds of documented log damage were not repaired](bugs/log-damage-within-limits.md)
@@ -321,6 +336,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [The lowest allowed dependency versions were never tested](bugs/lowest-dependency-versions.md)
 - [Maintenance mode ended a drain](bugs/maintenance-cancels-drain.md)
 - [A server in maintenance mode was handed leaderships](bugs/maintenance-server-got-leaderships.md)
+- [Many clients kept seconds of writes queued, during an overload and after it](bugs/many-clients-recover-late.md)
 - [A leader master was demoted by a report that lasted one evaluation](bugs/master-demoted-for-one-evaluation.md)
 - [`master recover` dropped a table whose replica was in an unreadable log](bugs/master-recover-drops-absent-replica.md)
 - [A recovery of the masters turned `auto_split` on again](bugs/master-recovery-enabled-auto-split.md)
@@ -329,6 +345,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Files from before and after a log rebuild committed a replaced entry](bugs/mixed-logs-commit-replaced-entry.md)
 - [After a move, a server that did not return had no name](bugs/moved-cluster-cannot-name-missing-server.md)
 - [Masters that had moved formed no group](bugs/moved-masters-form-no-group.md)
+- [Any name in `--lost` let a recovery replace tablets of an unknown server](bugs/named-server-excuses-unknown-tablets.md)
 - [A new leader served no table while its flushes hung](bugs/new-leader-waits-for-hung-flush.md)
 - [A new scan was refused as older than a finished alteration](bugs/new-scan-refused-after-column-swap.md)
 - [pyarrow's number parsers wrapped or crashed](bugs/number-overflow-wraps.md)
@@ -371,6 +388,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A reader's requests moved the cluster's timestamps](bugs/reader-moves-cluster-timestamps.md)
 - [Damage to a log that had just been rebuilt dropped replicas silently](bugs/rebuilt-log-loses-its-end.md)
 - [A forced recovery deleted the parent that it had rebuilt from quarantine](bugs/rebuilt-parent-is-deleted.md)
+- [A recovered table had replication factor 1](bugs/rebuilt-tablet-gives-factor-one.md)
 - [A forced recovery lost the record of a range's drop](bugs/rebuilt-tablet-loses-drop-record.md)
 - [Damage to the last second of a log quarantined intact tablets](bugs/recent-log-damage-stops-other-tablets.md)
 - [A forced recovery deleted an unreadable replica of a server that was not named](bugs/recover-deletes-absent-replica.md)
@@ -477,6 +495,8 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A stale client stored the bytes of a UUID as text](bugs/stale-client-stores-uuid-as-text.md)
 - [A stale client converted values twice, and mixed up key columns](bugs/stale-column-type-write.md)
 - [After a slow period, servers reconnected later after a partition](bugs/stale-round-trip-delays-redial.md)
+- [One short stall demotes a server](bugs/stall-demotes-a-server.md)
+- [One stall lengthens election timeouts for seconds](bugs/stall-lengthens-election-timeouts.md)
 - [Writes to a tablet that could not commit blocked all tables of its server](bugs/stalled-tablet-blocks-other-tables.md)
 - [A standby followed a source that was restored from copies of its disks](bugs/standby-diverges-after-source-restore.md)
 - [A standby lost its source when the source's masters were replaced](bugs/standby-loses-replaced-source-masters.md)

@@ -70,6 +70,27 @@ Someone must wait then. It used to be everybody, inside the log: each leader adm
 and no fair rule would favour it. Without the limit, the log took bandwidth from the flushes, and the memtables absorbed 2 s of the excess. The constant was raised fourfold
 to keep some of that, and so that a delay of up to 0.18 s from the disk's other users does not slow this workload. That value was not run at these two limits.
 
+## On machines of their own
+
+Alternating pairs of the whole `steady/silent-loss` with seeds 41 to 43, without a limit. The first machine isolates this change. The second also has the changes to elections and to the
+repair planner. In each cell the older build comes first.
+
+| Against 72bf648e | Seed 41 | Seed 42 | Seed 43 |
+|---|---|---|---|
+| Outage, s | 3.2; **1.0** | 4.7; **2.2** | 2.6; **0.76** |
+| Slowest probe before the fault, s | 1.2; 0.75 | 0.95; 2.8 | 1.5; 0.94 |
+| Repair, s | 31; 30 | 34; 30 | 24; 18 |
+| Scan p99 in the repair, s | 26; 4.6 | 14; 16 | 15; 0.57 |
+| Elections | 3,880; 688 | 3,540; 690 | 1,860; 681 |
+| The processors' wait for their host, s | 30; 10 | 108; 985 | 4; 35 |
+
+Against c3bcac13 the outages were 14, 2.5 and 9.4 s, and then 0.70, 1.9 and 2.4 s. [Performance](../../docs/performance.md#the-loss-of-a-server) has those runs.
+
+**The guaranteed rate was raised afterwards.** All runs above had 4 MiB/s plus a quarter of the log's rate. On a machine with a load average of 200 and a shared disk, the history
+test then once failed to become healthy within 120 s, with replacements pending. Its logs were lost, and about 25 repetitions of that fault converged within 11 s, so the cause is not known.
+But a light log beside a busy neighbour left repairs a quarter of the 8 MiB/s each of reads and writes that they had before, and a server of that test holds
+700 MB after four minutes. The floor is now 16 MiB/s, against 12 in `steady` before.
+
 ## What it costs
 
 `large_tablet.py --row-count 9000000 --paced-rows-per-second 120000`, limited to 500 MiB/s throughout, one pair:
@@ -81,7 +102,9 @@ to keep some of that, and so that a delay of up to 0.18 s from the disk's other 
 | To another table | 299; 155 | 268; 131 |
 | Repair, s | 13.6 | 12.7 |
 
-In a pair without that limit, the new build met the disk's slow mode for most of its load. The tablet then passed 48 segments, its writes were paced for 3 s, and the slowest took 0.8 s.
+`dense_overwrites.py --duration 60`, limited to 600 MiB/s, had 318,000 rows/s in its second half with both builds.
+
+In a pair of `large_tablet.py` without a limit, the new build met the disk's slow mode for most of its load. The tablet then passed 48 segments, its writes were paced for 3 s, and the slowest took 0.8 s.
 
 ## Rejected by reasoning
 
@@ -94,5 +117,11 @@ In a pair without that limit, the new build met the disk's slow mode for most of
 
 ## What stands in the way
 
-The workload needs 340 MB/s for the log and the flushes. While the disk gives less, its outage is the length of the backlog. The log has 317 bytes for each row and
-replica, against 205 in a segment, since an entry averages 1.3 rows. Compressing whole batches of the log needs a new format.
+**The target of 0.3 s is missed in every run.** What remains are log syncs of 0.2 to 0.3 s on all servers at once, of which a write needs two or three, and periods in which the disk gives less than the 340 MB/s
+of the log and the flushes. The outage is then the length of the backlog.
+
+**It is not shown that the disk must do that.** The guess was that its bytes alone cause the slow mode. But directly after each run on the second machine, `bench/disk_stalls.py --duration 45` wrote 500 MB/s, and its slowest sync
+took 24, 25 and 26 ms. The workload differs in its duration, its 38 GB of files, its 200 MB/s of reads, its overwrites of recycled log files and its 4,000 cache flushes a second. Adding those to that script one at a time
+would show which of them the servers should avoid.
+
+The log has 317 bytes for each row and replica, against 205 in a segment, since an entry averages 1.3 rows. Compressing whole batches of the log needs a new format.

@@ -100,3 +100,5 @@ entry averages 1.3 rows. That is the next thing to cut.
 
 **Not built.** Runs of bounded segments: end a merge's output at a size limit, install each piece with its inputs clipped to the
 remaining keys, and release the inputs that are exhausted. The release of an idle log, which must also remove the spare files.
+
+[The log's priority](log-priority.md) has since replaced the pacing of compactions, except beside copies.

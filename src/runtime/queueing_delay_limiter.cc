@@ -14,8 +14,8 @@ using Seconds = std::chrono::duration<double>;
 constexpr double kReferenceBytesPerSecond = 128 * kMiB;
 constexpr Seconds kReferenceDelay = 10ms;
 constexpr Seconds kMinDelay = 100us;
-// Repairs must end even while the log alone saturates the disk.
-constexpr double kGuaranteedBytesPerSecond = 4 * kMiB;
+// Repairs must end even while the log alone, or another user, saturates the disk.
+constexpr double kMinGuaranteedBytesPerSecond = 16 * kMiB;
 constexpr double kGuaranteedBytesPerLogByte = 0.25;
 constexpr Seconds kDelayAveragingTime = 200ms;
 constexpr Seconds kLogRateAveragingTime = 1s;
@@ -64,9 +64,9 @@ Duration QueueingDelayLimiter::GetQueueingDelay(MonotonicTime now) const {
 
 double QueueingDelayLimiter::GetBytesPerSecond(MonotonicTime now) const {
   const double ratio = kReferenceDelay / std::max<Seconds>(GetQueueingDelay(now), kMinDelay);
-  return urgency_factor_ *
-         (kGuaranteedBytesPerSecond + kGuaranteedBytesPerLogByte * GetLogBytesPerSecond(now) +
-          kReferenceBytesPerSecond * ratio * ratio);
+  const double guaranteed_rate = std::max(kMinGuaranteedBytesPerSecond,
+                                          kGuaranteedBytesPerLogByte * GetLogBytesPerSecond(now));
+  return urgency_factor_ * (guaranteed_rate + kReferenceBytesPerSecond * ratio * ratio);
 }
 
 }  // namespace nyala

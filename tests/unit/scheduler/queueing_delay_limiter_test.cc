@@ -7,12 +7,12 @@ namespace {
 
 class QueueingDelayLimiterTest : public ::testing::Test {
  protected:
-  // Runs consecutive syncs of a log that is written at 32 MiB/s.
+  // Runs consecutive syncs of a log that is written at 128 MiB/s.
   void RunSyncs(Duration sync_duration, Duration total_duration) {
     for (const MonotonicTime end_time = now_ + total_duration; now_ < end_time;) {
       limiter_.RecordLogSyncStart(now_);
       now_ += sync_duration;
-      limiter_.RecordLogSync(sync_duration, 32 * kMiB * (sync_duration / 1ms) / 1000, now_);
+      limiter_.RecordLogSync(sync_duration, 128 * kMiB * (sync_duration / 1ms) / 1000, now_);
     }
   }
 
@@ -26,13 +26,20 @@ TEST_F(QueueingDelayLimiterTest, RateFallsWithTheDelayToAShareOfTheLogsRate) {
   RunSyncs(1ms, 5s);
   EXPECT_GT(GetMebibytesPerSecond(), 100'000);
   RunSyncs(11ms, 5s);
-  EXPECT_NEAR(GetMebibytesPerSecond(), 140, 3);
+  EXPECT_NEAR(GetMebibytesPerSecond(), 160, 3);
   RunSyncs(41ms, 5s);
-  EXPECT_NEAR(GetMebibytesPerSecond(), 20, 1);
+  EXPECT_NEAR(GetMebibytesPerSecond(), 40, 2);
   RunSyncs(201ms, 5s);
-  EXPECT_NEAR(GetMebibytesPerSecond(), 13, 1);
+  EXPECT_NEAR(GetMebibytesPerSecond(), 35, 2);
   limiter_.SetUrgencyFactor(4);
-  EXPECT_NEAR(GetMebibytesPerSecond(), 52, 4);
+  EXPECT_NEAR(GetMebibytesPerSecond(), 140, 8);
+}
+
+TEST_F(QueueingDelayLimiterTest, LightLogLeavesAFixedRateOnADiskThatOthersSaturate) {
+  limiter_.RecordLogSync(1ms, 4 * kKiB, now_);
+  now_ += 1s;
+  limiter_.RecordLogSync(1s, 4 * kKiB, now_);
+  EXPECT_NEAR(GetMebibytesPerSecond(), 16, 0.1);
 }
 
 TEST_F(QueueingDelayLimiterTest, ConstantLatencyIsNoQueue) {
@@ -52,7 +59,7 @@ TEST_F(QueueingDelayLimiterTest, RunningSyncCountsBeforeItEnds) {
   RunSyncs(1ms, 5s);
   limiter_.RecordLogSyncStart(now_);
   now_ += 100ms;
-  EXPECT_LT(GetMebibytesPerSecond(), 25);
+  EXPECT_LT(GetMebibytesPerSecond(), 45);
 }
 
 TEST_F(QueueingDelayLimiterTest, IdleLogLimitsNothing) {

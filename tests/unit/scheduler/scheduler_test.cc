@@ -93,8 +93,8 @@ TEST_F(SchedulerTest, OnlyFlushesAndLinksKeepTheirRateWhileASyncQueues) {
   };
   EXPECT_LT(reserve_twice(PacedResource::kFlushWrites), 50ms);
   EXPECT_LT(reserve_twice(PacedResource::kPeerLinks), 50ms);
-  EXPECT_GT(reserve_twice(PacedResource::kDiskWrites), 400ms);
-  EXPECT_GT(reserve_twice(PacedResource::kDiskReads), 800ms);
+  EXPECT_GT(reserve_twice(PacedResource::kDiskWrites), 100ms);
+  EXPECT_GT(reserve_twice(PacedResource::kDiskReads), 200ms);
 }
 
 TEST_F(SchedulerTest, BusyLoopIsNoSlowDisk) {

@@ -285,7 +285,8 @@ TEST_P(StandbyFaultTest, PlannedPromotionLosesNoRow) {
     }
     auto result = sites_.Promote({workload.options().table_name});
     // With pages of one row, the catch-up after the faults can outlast one timeout.
-    if (absl::StrContains(result.status().message(), "it has advanced, but lags")) {
+    if (ChooseOptions(GetParam()).client.scan_page_bytes < 512 &&
+        absl::StrContains(result.status().message(), "it has advanced, but lags")) {
       result = sites_.Promote({workload.options().table_name});
     }
     ASSERT_THAT(result, IsOk());
