@@ -33,8 +33,7 @@ of address or prose lines, it refused 22, and now 26 need `--quoting double`.
 
 - A file of another program that has the exact layout of an export loses the apostrophe of `'=A1`. The two files have the same bytes, and asking
   would refuse every export with a telephone number. Test: `test_known_issue_apostrophe_in_the_layout_of_an_export_is_kept`.
-- A total with a unit, such as `Total,5 kg`, is no candidate. Its column is text.
-- Version numbers without both forms, such as `1.10` and `2.3`, have the bytes of prices, and become floats.
+- [Later work](import-stores-headers-and-totals-as-data.md) took up totals with a unit, version numbers without both forms, and first rows of codes.
 - A text export without its sidecar, or the output of a scan, has no tombstones. The import now says so for a table with a version column.
   It cannot refuse, because `pyarrow.csv.write_csv` writes the same bytes for new rows. Test: `test_known_issue_export_without_its_sidecar_keeps_deletes`.
 

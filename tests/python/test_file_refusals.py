@@ -99,9 +99,33 @@ def test_first_row_of_a_file_without_a_header_is_not_lost(read_csv, text):
         read_csv(text, GENERATED_KEY)
 
 
-@pytest.mark.xfail(strict=True, reason="Only numbers and dates are compared with the rows below")
-def test_known_issue_first_row_of_codes_is_not_lost(read_csv):
-    test_first_row_of_a_file_without_a_header_is_not_lost(read_csv, "SKU-1,Oslo\nSKU-2,Rome\n")
+@pytest.mark.parametrize(
+    "text",
+    [
+        "SKU-1,Oslo\nSKU-22,Rome\n",
+        "Ann,Main St 5\nBob,High St 12\n",
+        "Ann,ann@example.com\nBob,bob@example.org\n",
+        "Ann,true\nBob,false\n",
+        "Ann,Oslo\nBob,Rome\nEve,Oslo\n",
+        "Ann,9f86d081884c7d65\nBob,e3b0c44298fc1c14\n",
+        "bolt,5 kg\nnut,12 kg\n",
+    ],
+)
+def test_first_row_that_resembles_the_others_is_not_lost(read_csv, text):
+    test_first_row_of_a_file_without_a_header_is_not_lost(read_csv, text)
+    assert len(read_csv(text, GENERATED_KEY, header_row=1)[0]) == text.count("\n") - 1
+
+
+@pytest.mark.parametrize(
+    "text", ["name,city\nAnn,Oslo\nBob,Rome\n", "col1,col2\nSKU-1,Oslo\nSKU-2,Rome\n"]
+)
+def test_header_above_words_needs_no_option(read_csv, text):
+    assert len(read_csv(text, GENERATED_KEY)[0]) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="A file with the header Name,City has the same form")
+def test_known_issue_first_row_of_distinct_words_is_not_lost(read_csv):
+    test_first_row_of_a_file_without_a_header_is_not_lost(read_csv, "Ann,Oslo\nBob,Rome\n")
 
 
 @pytest.mark.parametrize("header", ["city,2026", "city,2027-01-13", "city,q1"])
@@ -134,6 +158,8 @@ def test_title_needs_no_option(read_csv, title):
         "North,Totals for Q1,EUR,450",
         "North,Q1-Total,EUR,450",
         "North Total,n/a,EUR,450",
+        "North,total,EUR,450",
+        "North,total for q1,EUR,450",
     ],
 )
 def test_subtotal_that_does_not_add_up_is_rejected(read_csv, total_row):
@@ -152,6 +178,21 @@ def test_subtotal_that_does_not_add_up_is_rejected(read_csv, total_row):
 def test_label_that_may_be_data_is_neither_stored_nor_skipped(read_csv, label, mode):
     rows, rejections = read_csv(f"id,v\na,100\nb,200\n{label},170\nc,7\n", total_rows=mode)
     assert len(rows) == 3 and "--total-rows keep" in rejections[4]
+
+
+@pytest.mark.parametrize("unit", [" kg", "kg", " pcs.", " items", " m³"])
+@pytest.mark.parametrize("label", ["Total", "total", "Q1 Total"])
+def test_total_with_a_unit_is_no_data(read_csv, label, unit):
+    rows = [("bolt", f"2{unit}"), ("nut", f"3{unit}"), ("pipe", f"7{unit}")]
+    text = f"id,v\nbolt,2{unit}\nnut,3{unit}\n{label},5{unit}\npipe,7{unit}\n"
+    actual_rows, rejections = read_csv(text)
+    assert actual_rows == rows and "--total-rows" in rejections[4]
+    assert read_csv(text, total_rows="skip") == (rows, {})
+
+
+def test_unit_in_the_total_alone_leaves_a_column_of_numbers(read_csv):
+    text = "id,v\nbolt,2\nnut,3\nTotal,5 kg\n"
+    assert read_csv(text, total_rows="skip") == ([("bolt", 2), ("nut", 3)], {})
 
 
 def test_row_within_the_sum_of_a_total_is_data(read_csv):
@@ -198,6 +239,26 @@ def test_header_with_other_columns_stops_the_import(read_csv, text, mode):
     assert len(read_csv(text, repeated_headers="keep")[0]) == 3
 
 
+@in_one_block
+@pytest.mark.parametrize(
+    "text",
+    [
+        "id,kg\n1,950\ncode,lb\n2,87\n",
+        "id,city,kg\n1,Oslo,950\nTruck,Driver,Hours\n2,Ann,8\n",
+        "id,kg\nOslo,950\n\ndriver,hours\nAnn,8\n",
+    ],
+)
+def test_header_without_any_of_the_names_stops_the_import(read_csv, text):
+    test_header_with_other_columns_stops_the_import(read_csv, text, None)
+
+
+@in_one_block
+@pytest.mark.parametrize("row", ["c,unknown,unknown", "c,nan,inf", "c,n/a,none", "c,#N/A,#REF!"])
+def test_row_of_missing_values_is_no_header(read_csv, row):
+    rows, rejections = read_csv(f"id,v,w\na,1,2\nb,3,4\n{row}\n")
+    assert (len(rows), rejections) == (3, {})
+
+
 def test_data_row_with_the_name_of_a_column_is_no_header(read_csv):
     text = "id,count\nname,5\nid,7\ncount,NA\nsize,2\n"
     assert read_csv(text) == ([("name", 5), ("id", 7), ("count", None), ("size", 2)], {})
@@ -209,6 +270,13 @@ def test_version_numbers_need_a_type(read_csv, texts):
     with pytest.raises(nyala.InvalidArgument, match=r"\.10.*--column v:string.*v:float64"):
         read_csv(text)
     assert read_csv(text, column_types={"v": pa.string()})[0] == list(enumerate(texts))
+
+
+@pytest.mark.parametrize("name", ["version", "appVersion", "FW Rev", "release_no"])
+def test_column_named_like_a_version_needs_a_type_for_a_final_zero(read_csv, name):
+    with pytest.raises(nyala.InvalidArgument, match=r"1\.10.*version numbers.*:string"):
+        read_csv(f"id,{name}\n1,1.10\n2,2.3\n")
+    assert read_csv("id,revenue\n1,1.10\n2,2.3\n") == ([(1, 1.1), (2, 2.3)], {})
 
 
 @pytest.mark.parametrize(

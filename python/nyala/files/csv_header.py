@@ -17,11 +17,16 @@ from nyala.files.spellings import NULL_TEXTS, AmbiguousText
 DELIMITERS = ",;\t|"
 HEADER_SEARCH_ROW_COUNT = 100
 # The first match decides.
-NUMBER_PATTERNS = [
+VALUE_PATTERNS = [
     ("year", r"(?:19|20)\d\d"),
     ("date", r"\d+[-/][-/\d]+(?:[ T].*)?|\d+\.\d\d?\.\d+"),
     ("number", r"\W*\d[\W\d]*"),
+    ("boolean", r"(?i:true|false)"),
+    ("hash", r"(?i:[\da-f-]{16,})"),
+    ("email address", r"\S+@\S+\.\S+"),
+    ("URL", r"\w+://\S+"),
 ]
+CODE_REPLACEMENTS = [(r"[^\W\dA-Z_]+", "a"), ("[A-Z]+", "A"), (r"\d+", "9")]
 
 
 class Header(NamedTuple):
@@ -178,7 +183,7 @@ def find_header_by_width(text: str, options: ReadOptions) -> Header | None:
     header = _select_delimiter([each for each in headers if each.row_number == first_row_number])
     if header is not None:
         _check_row_above(header, rows_by_delimiter[header.delimiter])
-        _check_numeric_names(header, rows_by_delimiter[header.delimiter])
+        _check_value_names(header, rows_by_delimiter[header.delimiter])
     return header
 
 
@@ -215,19 +220,21 @@ def _check_row_above(header: Header, rows: list[Header]) -> None:
         )
 
 
-def _check_numeric_names(header: Header, rows: list[Header]) -> None:
-    """Without a name above digits, a number above numbers shows that the file may lack a header.
+def _check_value_names(header: Header, rows: list[Header]) -> None:
+    """Without a name above digits, a name like the values below it shows that the file may lack a
+    header: it recurs there, or has the format of most.
 
     A year above other numbers, or a date, is the name of a column in a pivot table.
     """
     if _has_name_above_digits(header, rows):
         return
     data_rows = [row.names for row in rows[header.row_number :] if row.count_names()]
+    data_rows = [cells for cells in data_rows if cells != header.names]  # A repeated header.
     for index, name in enumerate(header.names):
-        if (kind := _classify_number(name)) is None:
-            continue
-        kinds = [_classify_number(cells[index]) for cells in data_rows if index < len(cells)]
-        if 2 * kinds.count(kind) > len(kinds):
+        values = [cells[index] for cells in data_rows if index < len(cells) and cells[index]]
+        name_format = _classify_format(name)
+        formats = [_classify_format(value) for value in values] if name_format else []
+        if name in values or 2 * formats.count(name_format) > len(values):
             raise AmbiguousText(
                 f"row {header.row_number} may be data, because {name!r} resembles the values below "
                 f"it; add a header to the file, or pass --header-row {header.row_number} if that "
@@ -235,8 +242,16 @@ def _check_numeric_names(header: Header, rows: list[Header]) -> None:
             )
 
 
-def _classify_number(text: str) -> str | None:
-    return next((kind for kind, pattern in NUMBER_PATTERNS if re.fullmatch(pattern, text)), None)
+def _classify_format(text: str) -> str | None:
+    """Returns None for words. A code such as SKU-17 has the format A-9."""
+    for value_format, pattern in VALUE_PATTERNS:
+        if re.fullmatch(pattern, text):
+            return value_format
+    if not re.search(r"\d", text):
+        return None
+    for pattern, replacement in CODE_REPLACEMENTS:
+        text = re.sub(pattern, replacement, text)
+    return text
 
 
 def _has_name_above_digits(header: Header, rows: list[Header]) -> bool:

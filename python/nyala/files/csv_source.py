@@ -38,12 +38,13 @@ from nyala.files.csv_quotes import (
 )
 from nyala.files.formatting import escape_formulas, is_unquoted_in_csv, unescape_formulas
 from nyala.files.partitions import parse_partition_texts
-from nyala.files.repeated_headers import find_header_rows, is_number_column
+from nyala.files.repeated_headers import find_foreign_headers, find_header_rows, is_number_column
 from nyala.files.source import GENERATED_KEY, Chunk, ReadOptions, Rejection, Source
 from nyala.files.spellings import AmbiguousText
 from nyala.files.text_columns import MAX_QUOTED_LENGTH, is_blank
 from nyala.files.total_rows import (
     CandidateClasses,
+    ReadBatch,
     classify_candidates,
     confirm_by_layout,
     find_candidates,
@@ -224,22 +225,29 @@ class CsvSource(Source):
         def process_block(arguments: tuple[int, Any]) -> tuple[Result, int]:
             block_index, ((previous_block, block), (_, next_block)) = arguments
             chunk, row_count = self._parse_block(*block)
+            read_previous_batch = cache(
+                lambda: previous_block and self._parse_batch(previous_block)
+            )
             if self.options.total_rows != "keep":
-                self._remove_total_rows(chunk, block_index, previous_block, next_block is None)
+                self._remove_total_rows(chunk, block_index, read_previous_batch, next_block is None)
             if self.options.repeated_headers != "keep":
-                self._remove_repeated_headers(chunk)
+                self._remove_repeated_headers(chunk, read_previous_batch)
             return function(chunk), row_count
 
         blocks = itertools.chain([None], self._read_data_blocks(), [None])
         neighbors = itertools.pairwise(itertools.pairwise(blocks))
         return map_in_parallel(process_block, enumerate(neighbors))
 
-    def _remove_repeated_headers(self, chunk: Chunk) -> None:
+    def _remove_repeated_headers(self, chunk: Chunk, read_previous_batch: ReadBatch) -> None:
         """Files that were concatenated, and reports of several pages, have such rows."""
         batch = chunk.batch.select(self._names)
-        if not (headers := find_header_rows(batch, self._number_names)):
+        foreign_indexes = find_foreign_headers(batch, self._number_names, read_previous_batch)
+        headers = dict.fromkeys(foreign_indexes, False) | find_header_rows(
+            batch, self._number_names
+        )
+        if not headers:
             return
-        indexes = list(headers)
+        indexes = sorted(headers)
         if (index := next((each for each in indexes if not headers[each]), None)) is not None:
             row = self._header.delimiter.join(texts[index].as_py() or "" for texts in batch.columns)
             raise AmbiguousText(
@@ -260,7 +268,7 @@ class CsvSource(Source):
     @cached_property
     def _number_names(self) -> list[str]:
         """The columns whose first block shows that their names cannot be values."""
-        batch = self._parse_block(*next(self._read_data_blocks()))[0].batch.select(self._names)
+        batch = self._parse_batch(next(self._read_data_blocks()))
         chunk = Chunk(batch, range(len(batch)), progress=0)
         chunk.remove_rows(find_header_rows(batch, []))
         return [name for name in self._names if is_number_column(name, chunk.batch[name])]
@@ -299,13 +307,9 @@ class CsvSource(Source):
             )
 
     def _remove_total_rows(
-        self, chunk: Chunk, block_index: int, previous_block: Block | None, ends_file: bool
+        self, chunk: Chunk, block_index: int, read_previous_batch: ReadBatch, ends_file: bool
     ) -> None:
-        def parse_batch(block: Block) -> pa.RecordBatch:
-            return self._parse_block(*block)[0].batch.select(self._names)
-
         batch = chunk.batch.select(self._names)
-        read_previous_batch = cache(lambda: previous_block and parse_batch(previous_block))
         if not (candidates := find_candidates(batch, read_previous_batch)):
             return
         indexes = confirm_by_layout(batch, candidates, read_previous_batch, ends_file)
@@ -314,7 +318,7 @@ class CsvSource(Source):
             with self._candidate_classes_lock:
                 if not self._candidate_classes:
                     self._candidate_classes = classify_candidates(
-                        lambda: map(parse_batch, self._read_data_blocks()), self._key_names
+                        lambda: map(self._parse_batch, self._read_data_blocks()), self._key_names
                     )
             indexes |= self._candidate_classes[block_index].total_indexes
             data_indexes = self._candidate_classes[block_index].data_indexes - indexes
@@ -340,6 +344,9 @@ class CsvSource(Source):
             chunk.rejections.append(Rejection(chunk.positions[index], message))
         chunk.add_notice(SKIPPED_TOTAL_NOTICE, skipped_indexes)
         chunk.remove_rows(skipped_indexes + rejected_indexes)
+
+    def _parse_batch(self, block: Block) -> pa.RecordBatch:
+        return self._parse_block(*block)[0].batch.select(self._names)
 
     def _parse_block(self, data: bytes, progress: float) -> tuple[Chunk, int]:
         """The positions of the chunk count from the start of `data`."""

@@ -1,6 +1,7 @@
 """Finds the rows of a CSV file that repeat its header, or are the header of other columns."""
 
 import functools
+import re
 from collections.abc import Sequence
 
 import pyarrow as pa
@@ -10,10 +11,11 @@ from nyala.files.batches import list_true_indexes
 from nyala.files.column_names import normalize_name
 from nyala.files.spellings import NULL_TEXTS
 from nyala.files.text_columns import is_blank, match_texts
-from nyala.files.total_rows import NUMERIC_CELL
+from nyala.files.total_rows import NUMERIC_CELL, ReadBatch, get_cells, get_cells_above
 
 # The byte order mark of a later file precedes its first cell, whose quotes are then text.
 IGNORED_CHARACTERS = '\ufeff" \t'
+NON_FINITE_NUMBER = re.compile(r"(?i)[-+]?(?:nan|inf|infinity)|#.*")  # Also #DIV/0! and #VALUE!.
 
 
 def find_header_rows(batch: pa.RecordBatch, number_names: Sequence[str]) -> dict[int, bool]:
@@ -50,6 +52,27 @@ def find_header_rows(batch: pa.RecordBatch, number_names: Sequence[str]) -> dict
     return headers
 
 
+def find_foreign_headers(
+    batch: pa.RecordBatch, number_names: Sequence[str], read_previous_batch: ReadBatch
+) -> list[int]:
+    """Returns the indexes of the rows that may be the header of another table, by their layout.
+
+    Such a row has only distinct words, also in the columns of `number_names`. If there is just one
+    of those, its word may be a remark such as "unknown", so the row above must be blank.
+    """
+    if not number_names:
+        return []
+    indexes = []
+    for index in list_true_indexes(pc.match_substring_regex(batch[number_names[0]], r"^\PN+$")):
+        cells = get_cells(batch, index)
+        if len(set(cells)) < len(cells) or not all(map(_is_name, cells)):
+            continue
+        cells_above = get_cells_above(batch, index, read_previous_batch)
+        if len(number_names) > 1 or (cells_above and not any(cells_above)):
+            indexes.append(index)
+    return indexes
+
+
 def is_number_column(name: str, texts: pa.Array) -> bool:
     """Returns whether most nonblank `texts` are numbers or dates, and `name` is neither."""
     number_count: int = match_texts(texts, NUMERIC_CELL.pattern).true_count
@@ -75,3 +98,7 @@ def _reduce_texts(texts: pa.Array) -> pa.Array:
 
 def _is_word(text: str) -> bool:
     return text.strip().lower() not in NULL_TEXTS and not NUMERIC_CELL.fullmatch(text.strip())
+
+
+def _is_name(text: str) -> bool:
+    return _is_word(text) and any(map(str.isalpha, text)) and not NON_FINITE_NUMBER.fullmatch(text)

@@ -32,6 +32,9 @@ COMMON_LABEL = re.compile(r"(?i:.* (?:sum|average))|[a-z]+")
 PLACEHOLDERS = (*NULL_TEXTS, "-", "--", "\u2013", "\u2014")
 # With any currency, sign and separators. A date matches too.
 NUMERIC_CELL = re.compile(r"(?:[A-Z]{3}|kr)?\W*\d[\W\d]*(?:E[+-]\d+|[A-Z]{3}|kr)?")
+# A unit, as in "5 kg" and "3 items", follows a space unless it is an abbreviation.
+UNIT = r"(?: [a-zA-Zµ°/²³]{1,12}\.?|[a-zµ]{1,3})"
+QUANTITY_CELL = re.compile(f"{NUMERIC_CELL.pattern}{UNIT}?")
 # A spreadsheet saves rounded numbers, but adds the exact ones.
 RELATIVE_TOLERANCE = 0.01
 MAX_SUMMED_GROUP_COUNT = 100
@@ -72,21 +75,21 @@ def find_candidates(batch: pa.RecordBatch, read_previous_batch: ReadBatch) -> di
         indexes = indexes.filter(pc.or_kleene(is_blank(texts), is_repeated))
     labels_by_index = {}
     for index in sorted(label_indexes):
-        cells = _get_cells(batch, index)
+        cells = get_cells(batch, index)
         if not (label := next(filter(_is_candidate_label, cells), None)):
             continue
         label_index = cells.index(label)
         values = cells[label_index + 1 :]
-        if not any(map(NUMERIC_CELL.fullmatch, values)):
+        if not any(map(QUANTITY_CELL.fullmatch, values)):
             continue
         other_cells = {each: cells[each] for each in range(label_index) if cells[each]} | {
             column_index: cell
             for column_index, cell in enumerate(values, label_index + 1)
-            if cell.lower() not in PLACEHOLDERS and not NUMERIC_CELL.fullmatch(cell)
+            if cell.lower() not in PLACEHOLDERS and not QUANTITY_CELL.fullmatch(cell)
         }
-        if label.islower() and not _has_spreadsheet_form(cells, label):
-            continue  # The name of a metric, such as "total weight".
-        cells_above = _get_cells_above(batch, index, read_previous_batch) if other_cells else []
+        cells_above = get_cells_above(batch, index, read_previous_batch)
+        if _is_metric_name(cells, cells_above, label):
+            continue
         if other_cells.items() <= set(enumerate(cells_above)):
             labels_by_index[index] = label
     return labels_by_index
@@ -107,11 +110,11 @@ def confirm_by_layout(
     nonblank_indexes = pc.indices_nonzero(pc.invert(is_blank(_select_first_cells(batch))))
 
     def is_total(index: int, label: str) -> bool:
-        cells = _get_cells(batch, index)
+        cells = get_cells(batch, index)
         if not _has_spreadsheet_form(cells, label):
             return False
         label_index = cells.index(label)
-        cells_above = _get_cells_above(batch, index, read_previous_batch)
+        cells_above = get_cells_above(batch, index, read_previous_batch)
         group_name = label.rpartition(" ")[0]
         compared_cells = (
             cells_above if any(cells_above) and not _is_generic(label) else [label] * len(cells)
@@ -195,8 +198,8 @@ def _refute_by_values(
 def _has_own_key(parsed: _ParsedBatch, index: int, key_names: Sequence[str]) -> bool:
     """A key cell must have the length of the one above, since a total may have a count there."""
     names = parsed.batch.schema.names
-    cells = _get_cells(parsed.batch, index)
-    cells_above = _get_cells_above(parsed.batch, index, lambda: parsed.previous_batch)
+    cells = get_cells(parsed.batch, index)
+    cells_above = get_cells_above(parsed.batch, index, lambda: parsed.previous_batch)
     pairs = [
         (cell, above)
         for name, cell, above in zip(names, cells, cells_above, strict=False)
@@ -275,13 +278,24 @@ def _is_candidate_label(cell: str) -> bool:
     return re.fullmatch(CANDIDATE_LABEL, cell, re.IGNORECASE) is not None
 
 
+def _is_metric_name(cells: list[str], cells_above: list[str], label: str) -> bool:
+    """Returns whether `label` is like "total weight" below "axle weight"."""
+    cell_above = cells_above[cells.index(label)] if cells_above else ""
+    return (
+        label.islower()
+        and cell_above == cell_above.lower()
+        and not re.fullmatch(f"(?:{LEADING_TOTAL_WORDS}):?", label)
+        and not _has_spreadsheet_form(cells, label)
+    )
+
+
 def _has_spreadsheet_form(cells: list[str], label: str) -> bool:
     """Returns whether `cells` have nothing but a label that ends in a total word, and numbers."""
     first_cell, *values = filter(None, cells)
     return (
         first_cell == label
         and re.fullmatch(SPREADSHEET_LABEL, label, re.IGNORECASE) is not None
-        and all(map(NUMERIC_CELL.fullmatch, values))
+        and all(map(QUANTITY_CELL.fullmatch, values))
     )
 
 
@@ -369,7 +383,8 @@ def _parse_numbers(batch: pa.RecordBatch) -> list[pa.Array]:
     """Returns each column as float64 values twice, once for each decimal separator."""
     columns = []
     for texts in batch.columns:
-        texts = pc.if_else(match_texts(texts, NUMERIC_CELL.pattern), texts, None)
+        texts = pc.if_else(match_texts(texts, QUANTITY_CELL.pattern), texts, None)
+        texts = pc.replace_substring_regex(texts, rf"{UNIT}\s*$", "")
         texts = pc.replace_substring_regex(texts, f"[({MINUS_SIGN}]", "-")
         for separator in ".,":
             digits = pc.replace_substring_regex(texts, rf"[^-\d{separator}]", "")
@@ -390,13 +405,11 @@ def _select_first_cells(batch: pa.RecordBatch) -> pa.Array:
     return cells
 
 
-def _get_cells_above(
-    batch: pa.RecordBatch, index: int, read_previous_batch: ReadBatch
-) -> list[str]:
-    return _get_cells(batch if index else read_previous_batch(), index - 1)
+def get_cells_above(batch: pa.RecordBatch, index: int, read_previous_batch: ReadBatch) -> list[str]:
+    return get_cells(batch if index else read_previous_batch(), index - 1)
 
 
-def _get_cells(batch: pa.RecordBatch | None, index: int) -> list[str]:
+def get_cells(batch: pa.RecordBatch | None, index: int) -> list[str]:
     """Returns an empty list if there is no such row."""
     if batch is None or not -len(batch) <= index < len(batch):
         return []

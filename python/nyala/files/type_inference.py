@@ -47,6 +47,9 @@ FLOAT = "[-\u2212]?(?:{})".format(
     )
 )
 VERSION = r"\d{1,4}(?:\.(?:0|[1-9]\d?))?"
+VERSION_NAME = re.compile(
+    r"(?i:version|release|revision|firmware|(?<![a-z])(?:ver|rev|build|section|chapter)(?![a-z]))"
+)
 PADDED_DAY = r"(?:0[1-9]|[12]\d|3[01])"
 PADDED_MONTH = "(?:0[1-9]|1[0-2])"
 # With another year, a text that is not an ISO date may be a code, as in 13-2-4711.
@@ -154,8 +157,8 @@ def choose_type(parts: Iterable[PossibleTypes | None], is_key: bool) -> pa.DataT
 def check_float_column(name: str, parts: Iterable[PossibleTypes | None]) -> None:
     """Raises AmbiguousText if a column of floats may lose what its texts mean."""
     known_parts = [part for part in parts if part is not None]
-    if versions := _find_ambiguous_versions(known_parts):
-        problem = f"the values {versions[0]} and {versions[1]}, which may be version numbers"
+    if versions := _find_ambiguous_versions(name, known_parts):
+        problem = f"values such as {' and '.join(versions)}, which may be version numbers"
     elif text := _find_exact_number(known_parts):
         problem = f"the value {text}, whose last digits a float would not keep"
     else:
@@ -166,15 +169,18 @@ def check_float_column(name: str, parts: Iterable[PossibleTypes | None]) -> None
     )
 
 
-def _find_ambiguous_versions(parts: list[PossibleTypes]) -> tuple[str, str] | None:
+def _find_ambiguous_versions(name: str, parts: list[PossibleTypes]) -> tuple[str, ...] | None:
     """Returns two texts such as 1.9 and 1.10, if all of a column's texts may be version numbers.
 
-    A program that writes decimal numbers pads either all of them with zeros or none.
+    A program that writes decimal numbers pads either all of them with zeros or none. If `name` is
+    that of a version, 1.10 alone suffices.
     """
     samples = [part.version_texts for part in parts]
     if None in samples:
         return None
     texts = sorted(text for sample in samples for text in sample or ())
+    if VERSION_NAME.search(name):
+        return next(((text,) for text in texts if text[-2] != "."), None)
     short_texts = {text[:-2]: text for text in texts if text[-2] == "."}
     pairs = ((short_texts.get(text.partition(".")[0]), text) for text in texts if text[-2] != ".")
     return next(((short_text, text) for short_text, text in pairs if short_text), None)
