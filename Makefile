@@ -18,10 +18,10 @@ BUILD_PACKAGES := ca-certificates cmake g++ git ninja-build protobuf-compiler py
   libjemalloc-dev libzstd-dev nlohmann-json3-dev
 GO_PACKAGES := $(if $(shell command -v go),,golang-go)
 JAVA_PACKAGES := default-jdk-headless maven
-PYTHON_TEST_PACKAGES := chromium chromium-driver iproute2 libnss3-tools prometheus spin
+PYTHON_TEST_PACKAGES := chromium chromium-driver iproute2 libnss3-tools openssl prometheus spin
 HISTORY_PACKAGES := iproute2 nftables $(GO_PACKAGES)
 FUZZ_PACKAGES := clang libclang-rt-dev
-KNOWN_BUG_PACKAGES := e2fsprogs openssl
+KNOWN_BUG_PACKAGES := e2fsprogs
 LINT_PACKAGES := clang clang-format clang-tidy $(GO_PACKAGES) $(JAVA_PACKAGES)
 
 CXX_FILES = $(shell git ls-files '*.cc' '*.h')

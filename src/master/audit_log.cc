@@ -90,6 +90,8 @@ std::string AuditLog::DescribeAction(const proto::AlterTableRequest& request) co
   add_change("give new ranges ", request.bucket_count(), " buckets");
   add_change("keep history for ", request.history_retention_ms(), " ms");
   add_change("roll ranges of ", request.rolling_ranges().interval_ms(), " ms");
+  add_change("keep ", request.rolling_ranges().ahead_count(), " ranges ahead");
+  add_change("drop ranges after ", request.rolling_ranges().retention_ms(), " ms");
   if (request.has_standby_change()) {
     changes.emplace_back(request.standby_change().has_state() ? "replicate" : "end replication");
   }

@@ -203,8 +203,12 @@ bool AccessPolicy::HasPrivilege(const std::string& user_name, proto::Privilege p
 bool AccessPolicy::HasPrivilege(const std::string& user_name, proto::Privilege privilege,
                                 TableId table_id) const {
   const auto entry = table_indexes_.find(table_id);
-  return entry != table_indexes_.end() &&
-         HasPrivilege(user_name, privilege, message_.tables(entry->second).name());
+  if (entry != table_indexes_.end()) {
+    return HasPrivilege(user_name, privilege, message_.tables(entry->second).name());
+  }
+  return std::ranges::any_of(message_.dropped_tables(), [&](const auto& table) {
+    return table.table_id() == table_id.value() && HasPrivilege(user_name, privilege, table.name());
+  });
 }
 
 bool AccessPolicy::ContradictsName(TableId table_id, std::string_view table_name) const {

@@ -209,7 +209,14 @@ class ChecksumCall : public std::enable_shared_from_this<ChecksumCall> {
 void RegisterChecksumService(ServerContext& context, rpc::RpcServer& rpc_server) {
   rpc_server.RegisterMethod<proto::ChecksumReplicasRequest>(
       proto::METHOD_CHECKSUM_REPLICAS,
-      [&context](proto::ChecksumReplicasRequest request, rpc::ServerCallPtr call) {
+      [&context, last_check = std::pair<uint32_t, Timestamp>()](
+          proto::ChecksumReplicasRequest request, rpc::ServerCallPtr call) mutable {
+        // A check sends many requests, which share its timestamp.
+        const std::pair<uint32_t, Timestamp> check(call->caller_id(), request.timestamp());
+        if (std::exchange(last_check, check) != check) {
+          context.runtime.logger.LogInfo("Audit: client %08x at %s: compute checksums",
+                                         call->caller_id(), call->DescribeCaller());
+        }
         std::make_shared<ChecksumCall>(context, std::move(request), std::move(call))->Start();
       });
 }

@@ -1,8 +1,12 @@
 """What the caller and the audit log get when an admin request is refused."""
 
 import re
+import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
 
+import pyarrow as pa
 import pytest
 
 import nyala
@@ -43,6 +47,47 @@ def test_audit_log_has_refused_roles_and_accepted_repetitions(tls_cluster, tmp_p
     wait_until(lambda: len(read_audit_actions(tls_cluster, "admin")) >= 3)
     actions = read_audit_actions(tls_cluster, "admin")
     assert [": refused: " in action for action in actions] == [False, True, False]
+
+
+def test_audit_log_has_checksums_and_retentions(tls_cluster, tmp_path):
+    client = nyala.connect(tls_cluster.masters, tmp_path / "admin")
+    client.check_cluster(checksum=True)
+    log_paths = [process.log_path for process in tls_cluster.list_processes("tserver")]
+    line = '(admin "admin-1"): compute checksums'
+    wait_until(lambda: all(line in path.read_text() for path in log_paths))
+
+    day = timedelta(days=1)
+    table = client.create_table(
+        "events",
+        pa.schema({"time": pa.timestamp("us")}),
+        ["time"],
+        range_columns=["time"],
+        rolling_ranges=nyala.RollingRanges(day),
+    )
+    table.alter(rolling_ranges=nyala.RollingRanges(day, 2 * day))
+    action = "drop ranges after 172800000 ms"
+    wait_until(lambda: action in "".join(read_audit_actions(tls_cluster, "admin")))
+
+
+# These masks make OpenSSL write the name as T61String and as BMPString.
+@pytest.mark.parametrize("string_mask", ["default", "MASK:0x800"])
+def test_certificate_name_is_decoded(tls_cluster, tmp_path, string_mask):
+    directory = tmp_path / "other"
+    directory.mkdir()
+    shutil.copy(tmp_path / "authority/ca.crt", directory)
+    settings = f"[req]\ndistinguished_name=dn\nstring_mask={string_mask}\n[dn]\n"
+    (directory / "request.cnf").write_text(settings)
+    for arguments in (
+        "req -new -utf8 -newkey ed25519 -nodes -keyout tls.key -subj /OU=admin/CN=Jos\u00e9 "
+        "-config request.cnf -out request.csr",
+        "x509 -req -in request.csr -CA ca.crt -CAkey ../authority/ca.key -out tls.crt",
+    ):
+        subprocess.run(["openssl", *arguments.split()], cwd=directory, check=True)
+
+    nyala.connect(tls_cluster.masters, directory).drop_table("rows")
+    log_path = tls_cluster.find_process("master-0").log_path
+    wait_until(lambda: b"drop table 'rows'" in log_path.read_bytes())
+    assert '(admin "Jos\u00e9"): drop table'.encode() in log_path.read_bytes()
 
 
 def test_check_raises_for_a_refused_certificate_or_role(tls_cluster, tmp_path):

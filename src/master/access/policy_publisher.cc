@@ -9,6 +9,8 @@ namespace {
 
 // Bounds the delay of DDL by a server that has just fallen silent.
 constexpr Duration kRoundTimeout = 1s;
+// A running server deletes the replicas of a dropped table within seconds.
+constexpr int kMaxDroppedTableCount = 256;
 
 // Looks up each prefix, so the time does not grow with the number of patterns.
 bool HasMatchingPattern(const absl::flat_hash_set<std::string>& patterns, std::string table_name) {
@@ -26,11 +28,22 @@ proto::AccessPolicy BuildTabletServerPolicy(const Catalog& catalog) {
   proto::AccessPolicy policy = catalog.access_policy().message();
   absl::flat_hash_set<std::string> patterns;
   for (const proto::Grant& grant : policy.grants()) patterns.insert(grant.table_pattern());
+  const auto add_table = [&](const proto::TableInfo& info, auto& entries) {
+    if (!HasMatchingPattern(patterns, info.name())) return;
+    proto::AccessPolicy::Table& entry = *entries.Add();
+    entry.set_table_id(info.table_id());
+    entry.set_name(info.name());
+  };
   for (const auto& [table_id, table] : catalog.tables()) {
-    if (!HasMatchingPattern(patterns, table.info.name())) continue;
-    proto::AccessPolicy::Table& entry = *policy.add_tables();
-    entry.set_table_id(table_id.value());
-    entry.set_name(table.info.name());
+    add_table(table.info, *policy.mutable_tables());
+  }
+  const auto& request_ids = catalog.finished_request_ids();
+  for (auto id = request_ids.rbegin();
+       id != request_ids.rend() && policy.dropped_tables_size() < kMaxDroppedTableCount; ++id) {
+    const proto::RequestRecord& record = *catalog.FindFinishedRequest(*id);
+    if (record.has_dropped_table()) {
+      add_table(record.dropped_table(), *policy.mutable_dropped_tables());
+    }
   }
   return policy;
 }

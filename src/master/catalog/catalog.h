@@ -207,6 +207,7 @@ class Catalog {
 
   bool IsRequestRunning(uint64_t request_id) const;
   const proto::RequestRecord* FindFinishedRequest(uint64_t request_id) const;
+  const std::deque<uint64_t>& finished_request_ids() const { return finished_request_ids_; }
   // Positive, and below the timestamp of every later outcome. See proto::CreateTableRequest.
   Timestamp GetIssueTimestamp() const;
   // Whether the request is unknown, but an eviction or a recovery may have removed its outcome.

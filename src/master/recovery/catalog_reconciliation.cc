@@ -134,6 +134,7 @@ class Reconciler {
     if (newest.version() == 0) return;
     *result_.snapshot.mutable_access_policy() = newest;
     result_.snapshot.mutable_access_policy()->clear_tables();
+    result_.snapshot.mutable_access_policy()->clear_dropped_tables();
     if (&newest != &copied) RemoveOutdatedNames(rpc::AccessPolicy(newest));
     result_.snapshot.mutable_access_policy()->set_version(
         std::max(timestamp_, newest.version() + 1));

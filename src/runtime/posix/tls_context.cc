@@ -63,14 +63,21 @@ std::string FormatSerialNumber(const X509& certificate) {
   return first_index == std::string::npos ? "0" : digits.substr(first_index);
 }
 
-// Empty unless the subject has exactly one such attribute.
+// In UTF-8. Empty unless the subject has exactly one such attribute, with a valid encoding.
 std::string GetSubjectAttribute(const X509& certificate, int attribute_id) {
   const X509_NAME* subject = X509_get_subject_name(&certificate);
   const int index = X509_NAME_get_index_by_NID(subject, attribute_id, -1);
   if (index < 0 || X509_NAME_get_index_by_NID(subject, attribute_id, index) >= 0) return "";
   const ASN1_STRING* value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
-  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
-          static_cast<size_t>(ASN1_STRING_length(value))};
+  unsigned char* bytes = nullptr;
+  const int byte_count = ASN1_STRING_to_UTF8(&bytes, value);
+  if (byte_count < 0) {
+    ERR_clear_error();
+    return "";
+  }
+  std::string text(reinterpret_cast<const char*>(bytes), byte_count);
+  OPENSSL_free(bytes);
+  return text;
 }
 
 }  // namespace

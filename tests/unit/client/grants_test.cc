@@ -129,6 +129,19 @@ TEST_P(GrantsTest, UserWorksInANamespaceAndCannotLeaveIt) {
   EXPECT_THAT(ListTableNames(user), ElementsAre());
 }
 
+TEST_P(GrantsTest, HandleOfAReplacedTableGivesNotFound) {
+  TestClient& writer = OpenAsUser("events", Privilege::kWrite);
+  TestClient& getter = OpenAsUser("events", Privilege::kWrite);
+  TestClient& scanner = OpenAsUser("events", Privilege::kWrite);
+  for (TestClient* user : {&writer, &getter, &scanner}) ExpectPrivilege(*user, Privilege::kWrite);
+  ASSERT_THAT(client().DropTable(), IsOk());
+  ASSERT_THAT(client().CreateTable(DefineTable("events")), IsOk());
+  const auto is_not_found = testing::Property(&absl::Status::code, absl::StatusCode::kNotFound);
+  EXPECT_THAT(writer.Write(Operation::kUpsert, MakePairs(0, kRowCount)).status, is_not_found);
+  EXPECT_THAT(getter.GetRows({1, 2, 3}).status(), is_not_found);
+  EXPECT_THAT(scanner.ScanSorted().status(), is_not_found);
+}
+
 TEST_P(GrantsTest, TemporaryTableOfARestoreNeedsItsWholeNamespace) {
   for (const char* name : {"_restore_0123456789ab_1", "billing._restore_0123456789ab_1"}) {
     ASSERT_THAT(AddClient().CreateTable(DefineTable(name)), IsOk());

@@ -1,0 +1,29 @@
+# An import still took data for a header, and headers and totals for data
+
+**Found by.** An independent model tester, as the remainder of [the guesses in ambiguous files](import-guesses-in-ambiguous-files.md). Each case exited with 0.
+
+**Cause.** Each check knew only one kind of evidence: plain numbers, or the names of the first header.
+
+| Symptom | Fix | Cost |
+|---|---|---|
+| Without a key or a header, `SKU-1,Oslo` became the column names | A name that recurs in its column, or has the format of most values there, asks for `--header-row`. The formats are those of codes, hashes, booleans, email addresses and URLs. | `q1,q2` above `a7,b2` needs the option |
+| A second table's header with none of the first one's names was stored, and its rows got the wrong columns | A row of distinct words stops the import if two columns have numbers, or one has and a blank row precedes it | `Bob,tall,heavy` below heights and weights needs `--repeated-headers keep` |
+| `Total,5 kg` was stored, and made its column text | A number with a unit counts as a number, also in the sums | `Colgate Total,75 ml` is as ambiguous as `Colgate Total,4` |
+| `North,total,EUR,450` was stored | Lower case marks the name of a metric only below another such label, and never for the bare word `total` | A metric named `total` needs `--total-rows keep` |
+| `1.10` and `2.3` became floats | A column named like a version asks for `--column` | None |
+
+**Rejected.** A single word in one column of numbers is usually a remark such as `unknown`. Stopping there would refuse more ordinary files than it would save.
+
+**What no rule can decide.** These pairs of files have the same form, so a refusal of one refuses the other, which is far more common.
+
+| Misread | Same form as |
+|---|---|
+| `Ann,Oslo` above `Bob,Rome`, without a key | `Name,City` above `Bob,Rome` |
+| A second header of other names in a file without numbers | Any row of words |
+| Versions `1.10` and `2.3` in a column with another name. The values stay numerically equal. | Prices |
+| `"'=A1"` in a file that quotes all text | An export of `=A1` |
+
+`--create` prints the columns and types that it chose.
+
+**Tests.** In `tests/python/test_file_refusals.py`: `test_first_row_that_resembles_the_others_is_not_lost`, `test_header_without_any_of_the_names_stops_the_import`,
+`test_total_with_a_unit_is_no_data`, `test_column_named_like_a_version_needs_a_type_for_a_final_zero`, and two cases of `test_subtotal_that_does_not_add_up_is_rejected`.
