@@ -3,7 +3,7 @@
 import os
 import re
 import time
-from datetime import date, timedelta
+from datetime import date, datetime, timedelta
 
 import pyarrow as pa
 import pytest
@@ -13,7 +13,7 @@ from nyala import RollingRanges
 from nyala.certificates import create_authority, issue_certificate
 from support.browser import get_text, get_texts, import_certificates, open_browser, set_viewport
 from support.load import wait_until, wait_until_healthy
-from support.pages import find_leader_master, read_document, read_metrics
+from support.pages import find_leader_master, read_document, read_metrics, wait_for_witnesses
 from support.tables import SIMPLE_SCHEMA
 
 MARKUP_NAME = "</script><img src=x onerror=alert(1)> {{document}} \"a\" & 'b' `c`"
@@ -293,6 +293,43 @@ def test_table_page_shows_the_whole_definition(browser, home_url, client, table_
     details = " ".join(get_text(browser, "#details").split())
     assert "Version column revision" in details and "every 1 d, 2 ahead, kept for 30 d" in details
     assert "2999-01-01\t2999-01-02\t1\t5" in get_text(browser, "#ranges")
+
+
+def test_table_page_shows_gaps_and_exact_intervals(browser, home_url, client, table_name):
+    bounds = [datetime(2999, 1, day) for day in (1, 2, 3, 4)]
+    client.create_table(
+        table_name,
+        pa.schema({"time": pa.timestamp("us")}),
+        ["time"],
+        range_columns=["time"],
+        ranges=[bounds[:2], bounds[2:]],
+        rolling_ranges=RollingRanges(timedelta(minutes=100)),
+    )
+    browser.get(f"{home_url}tables?q={table_name}")
+    follow_link(browser, table_name)
+    assert "every 100 min" in " ".join(get_text(browser, "#details").split())
+    assert {"01", "02", "03", "04"} == set(
+        re.findall(r"2999-01-(..)", get_text(browser, "#ranges"))
+    )
+
+
+def test_server_that_a_restarted_master_has_not_heard_has_its_tablets(start_cluster):
+    cluster = start_cluster(master_count=1, tserver_count=5, repair_delay="1h")
+    client = cluster.connect()
+    client.create_table("events", SIMPLE_SCHEMA, ["id"], hash_buckets=8)
+    wait_until_healthy(client)
+    wait_for_witnesses(cluster)
+    master = cluster.find_process("master-0").http_address
+    servers = read_document(master, "/servers")["servers"]["items"]
+    address = cluster.find_process("tserver-0").address
+    server = next(each for each in servers if each["address"] == address)
+    assert read_document(master, "/servers", q=server["id"])["servers"]["total_count"] == 1
+
+    cluster.kill("tserver-0")
+    cluster.restart("master-0")
+    client.list_tables()
+    page = read_document(master, "/server", id=server["id"])
+    assert page["tablets"]["total_count"] == page["replica_count"] > 0
 
 
 def test_time_left_follows_the_bytes_of_unfinished_copies(start_cluster):

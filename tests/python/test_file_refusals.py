@@ -2,6 +2,7 @@
 
 import csv
 import io
+import random
 
 import pyarrow as pa
 import pytest
@@ -299,6 +300,18 @@ def test_few_misrounded_floats_among_many_are_floats(read_csv):
     texts = [f"{1e6 + index / 7:.10f}" for index in range(1, 40)] + ["1234567.1234567891"]
     text = "".join(f"{index},{each}\n" for index, each in enumerate(texts))
     assert read_csv(f"id,v\n{text}") == (list(enumerate(map(float, texts))), {})
+
+
+@in_one_block
+@pytest.mark.parametrize("max_whole_part", [9, 12, 99])
+def test_many_exact_decimals_keep_their_last_digits(read_csv, max_whole_part):
+    generator = random.Random(1)
+    texts = [
+        f"{generator.randint(1, max_whole_part)}.{generator.randrange(10**15):015}"
+        for _ in range(1000)
+    ]
+    text = "".join(f"{index},{each}\n" for index, each in enumerate(texts))
+    assert read_csv(f"id,v\n{text}") == (list(enumerate(texts)), {})
 
 
 def test_exact_number_that_is_also_the_text_of_a_float_needs_a_type(read_csv):

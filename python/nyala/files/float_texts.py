@@ -94,7 +94,8 @@ def cast_to_floats(
 ) -> pa.Array | None:
     """Returns None unless pyarrow parses all `texts`, and `convert_to_float` accepts them.
 
-    Among many long texts of floats, a few others count as misrounded.
+    Among many texts of floats with 17 digits, a few others count as misrounded. Shorter texts are
+    no evidence, since most exact numbers of 16 digits are also the text of a float.
     """
     try:
         values = texts.cast(data_type)
@@ -115,9 +116,8 @@ def cast_to_floats(
                 convert_to_float(number, data_type, round_whole_numbers, may_be_misrounded=True)
                 misrounded_count += 1
         if misrounded_count:
-            digit_count = EXACT_DIGIT_COUNTS[pa.float64()]
             is_long = pc.match_substring_regex(
-                texts, rf"[1-9](?:\.?\d){{{digit_count - 1},}}\.?[1-9]"
+                texts, rf"[1-9](?:\.?\d){{{FLOAT64_ROUND_TRIP_DIGIT_COUNT - 2},}}\.?[1-9]"
             )
             long_count = len(texts.filter(is_long).unique())
             if (

@@ -23,7 +23,7 @@ bool ReadDispatcher::CanConfirmByClient(const Request& request) {
   return !busy_leaders_.contains(request.destination.server) && request.calls.size() == 1 &&
          call.encoded_keys.size() == 1 && !call.was_sent &&
          (!last_call || last_call->IsAbandoned()) && call.tablet->voters.size() == 3 &&
-         std::ranges::all_of(call.tablet->voters, is_direct);
+         !call.tablet->has_stale_voters && std::ranges::all_of(call.tablet->voters, is_direct);
 }
 
 void ReadDispatcher::SendRequest(const RequestRef& request) {
@@ -73,6 +73,13 @@ void ReadDispatcher::HandleResult(Request& request, TermQuery* term_query,
     busy_leaders_.erase(request.destination.server);
   }
   if (result.term() == 0) return call->OnRowsRead(values);
+  const auto is_cached = [&](uint64_t server_id) {
+    return std::ranges::count(call->tablet->voters, ServerId(server_id), &Server::id) > 0;
+  };
+  if (!std::ranges::all_of(result.follower_ids(), is_cached)) {
+    call->tablet->has_stale_voters = true;
+    call->table.RefreshLocation(*call->tablet);
+  }
   // `values` refer to `attachment`.
   term_query->ConfirmResult(result, [this, call, values, attachment](bool is_confirmed) {
     if (call->IsAbandoned()) return;

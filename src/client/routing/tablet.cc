@@ -22,6 +22,7 @@ void Tablet::ApplyHint(const proto::LocationHint& hint, ServerDirectory& servers
       (voters.empty() || hint.configuration_index() > configuration_index)) {
     configuration_index = hint.configuration_index();
     voters = std::move(hinted_voters);
+    has_stale_voters = false;
   }
   Server* hinted_leader = servers.FindServer(ServerId(hint.leader_id()));
   if (hinted_leader != nullptr && hinted_leader->address.empty()) hinted_leader = nullptr;
@@ -35,6 +36,7 @@ void Tablet::ApplyLocation(const proto::TabletLocation& location, const ServerDi
   if (location.configuration_index() >= configuration_index) {
     configuration_index = location.configuration_index();
     voters.clear();
+    has_stale_voters = false;
   }
   AddVoters(location, servers);
   UpdateLeader(*this, location.term(), servers.FindServer(ServerId(location.leader_id())));

@@ -34,6 +34,7 @@ struct Tablet {
   absl::InlinedVector<Server*, 3> voters;  // In election order.
   bool is_dropped = false;                 // It is sealed, or its table no longer has it.
   bool is_split = false;                   // The cache has descendants for all of its keys.
+  bool has_stale_voters = false;           // Its leader has named other followers.
   uint8_t unlisted_depth = 0;  // The splits since the last ancestor that a master has listed.
   TabletHandle handle{};
   // It had not split by this time, as far as its leader or a master has shown.

@@ -196,7 +196,8 @@ Json BuildOverview(const PageInput& input) {
   size_t live_count = 0;
   uint64_t stored_bytes = 0;
   for (const auto& [server_id, server] : context.view.servers()) {
-    if (context.view.IsServerListed(server)) ++server_count;
+    const bool is_retired = !server.IsLive() && IsServerDrained(context, server);
+    if (context.view.IsServerListed(server) && !is_retired) ++server_count;
     if (!server.IsLive()) continue;
     ++live_count;
     if (server.disk) stored_bytes += server.disk->stored_bytes();

@@ -56,6 +56,7 @@ Json SummarizeTablet(const PageInput& input, TabletId tablet_id);
 Json CountTabletsByCondition(const PageInput& input);
 Json DescribeSurvey(const PageInput& input);  // Null without a survey.
 
+bool IsServerDrained(const MasterContext& context, const ServerView& server);
 const ServerView* FindRequestedServer(const MasterContext& context, const HttpRequest& request);
 
 // The fields "state" and "severity", which selects the color.

@@ -1,4 +1,5 @@
 // The documents of the server list and of one server's page.
+#include <algorithm>
 #include <iterator>
 #include <tuple>
 
@@ -16,8 +17,7 @@ struct ListedServer {
 };
 
 ListedServer AssessServer(const MasterContext& context, const ServerView& server) {
-  const bool is_drained = server.mode == proto::SERVER_MODE_DRAINING &&
-                          context.catalog.load().GetServerLoad(server.id).member_count == 0;
+  const bool is_drained = IsServerDrained(context, server);
   if (is_drained && !server.IsLive()) return {&server, "retired"};
   ListedServer listed{&server, "live"};
   if (!server.IsLive()) {
@@ -61,16 +61,29 @@ Json SummarizeServer(const MasterContext& context, const ListedServer& listed) {
 // A server that is down may still report, as of its last heartbeat, replicas that were replaced.
 std::vector<TabletId> ListCurrentReplicas(const Catalog& catalog, const ServerView& server) {
   std::vector<TabletId> tablet_ids;
-  for (const auto& [tablet_id, added_index] : server.inventory) {
+  const auto add_tablet = [&](TabletId tablet_id) {
     const Tablet* tablet = catalog.tablets().Find(tablet_id);
     if (tablet != nullptr && tablet->configuration.FindMember(server.id) != nullptr) {
       tablet_ids.push_back(tablet_id);
     }
+  };
+  for (const auto& [tablet_id, added_index] : server.inventory) add_tablet(tablet_id);
+  // Only the catalog knows the replicas of a server that this master has not heard.
+  if (server.inventory.empty() && catalog.load().GetServerLoad(server.id).member_count > 0) {
+    for (const auto& [table_id, table] : catalog.tables()) {
+      std::ranges::for_each(table.tablet_ids, add_tablet);
+    }
+    std::ranges::sort(tablet_ids);
   }
   return tablet_ids;
 }
 
 }  // namespace
+
+bool IsServerDrained(const MasterContext& context, const ServerView& server) {
+  return server.mode == proto::SERVER_MODE_DRAINING &&
+         context.catalog.load().GetServerLoad(server.id).member_count == 0;
+}
 
 const ServerView* FindRequestedServer(const MasterContext& context, const HttpRequest& request) {
   uint64_t id = 0;
@@ -89,7 +102,7 @@ Json ListServers(const PageInput& input, size_t page_size) {
     if (!context.view.IsServerListed(server)) continue;
     ListedServer listed = AssessServer(context, server);
     if (matches(server.address) || matches(server.location) || matches(listed.state) ||
-        matches(server.info.version())) {
+        matches(server.info.version()) || search_text == FormatId(server_id.value())) {
       servers.push_back(std::move(listed));
     }
   }

@@ -56,7 +56,10 @@ class TableLayout {
     for (int end = info.ranges_size(); end > 0 && runs.size() < ListPage::kDefaultSize;) {
       const proto::KeyRange& last = info.ranges(end - 1);
       int start = end - 1;
-      while (start > 0 && info.ranges(start - 1).bucket_count() == last.bucket_count()) --start;
+      while (start > 0 && info.ranges(start - 1).bucket_count() == last.bucket_count() &&
+             info.ranges(start - 1).upper() == info.ranges(start).lower()) {
+        --start;
+      }
       const std::string& lower = info.ranges(start).lower();
       runs.push_back({{"lower", lower.empty() ? "unbounded" : FormatBound(lower)},
                       {"upper", last.upper().empty() ? "unbounded" : FormatBound(last.upper())},

@@ -33,6 +33,26 @@ TEST_F(PointReadTest, NeedsNoMessageBetweenServers) {
   EXPECT_LT(world().now() - start, 5ms);  // No follower suspects its leader this early.
 }
 
+TEST_F(PointReadTest, MovedFollowersCostNoSecondRequest) {
+  const auto count_requests = [&] {
+    Metric& counter = GetNode(client().name()).metrics().GetMetric("tserver_requests_total");
+    const int64_t initial_count = counter.value();
+    for (int64_t id = 0; id < 200; ++id) EXPECT_EQ(client().GetAmount(id), 0);
+    return counter.value() - initial_count;
+  };
+  EXPECT_EQ(count_requests(), 200);
+  TestClient& admin = AddClient();
+  for (const ServerMode mode : {ServerMode::kDraining, ServerMode::kNormal}) {
+    admin.core().SetServerMode("tserver0:7051", mode, 20s,
+                               [](const auto& status) { EXPECT_THAT(status, IsOk()); });
+    for (int round = 0; round < 12; ++round) {
+      world().RunFor(10s);
+      count_requests();
+    }
+  }
+  EXPECT_EQ(count_requests(), 200);
+}
+
 TEST_F(PointReadTest, ReplacedLeaderGivesNoOldValue) {
   const TabletLocation location = LocateId(0);
   TestClient& reader = OpenOtherClient();

@@ -7,6 +7,8 @@
 // The remaining attributes are in BINDINGS.
 "use strict";
 
+const DURATION_UNITS = [["s", 1], ["min", 60], ["h", 3600], ["d", 86400]];
+
 function formatScaled(value, units) {
   const [unit, size] = units.findLast(([, size]) => value >= size) ?? units[0];
   return `${FORMATS.rate(value / size)} ${unit}`;
@@ -21,8 +23,11 @@ const FORMATS = {
   bytes: (byteCount) => formatScaled(
     byteCount, ["B", "KiB", "MiB", "GiB", "TiB", "PiB"].map((unit, power) => [unit, 1024 ** power])),
   latency: (seconds) => formatScaled(seconds, [["ms", 0.001], ["s", 1]]),
-  duration: (seconds) =>
-    formatScaled(Math.round(seconds), [["s", 1], ["min", 60], ["h", 3600], ["d", 86400]]),
+  duration: (seconds) => formatScaled(Math.round(seconds), DURATION_UNITS),
+  exactDuration: (seconds) => {
+    const [unit, size] = DURATION_UNITS.findLast(([, size]) => seconds % size === 0) ?? DURATION_UNITS[0];
+    return `${seconds / size} ${unit}`;
+  },
   date: (unixSeconds) => new Date(1000 * unixSeconds).toISOString().slice(0, 10),
 };
 
