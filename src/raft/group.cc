@@ -57,9 +57,9 @@ void Group::Receive(const ReplicaId& sender, Term term, const Message& message) 
   }
   if (term < hard_state_.term) {
     if (IsRequest(message)) environment_.Send(sender, TermNotice{});
-    // See AnnounceCreation().
-    if (!term && is_leader() && std::holds_alternative<ElectionPrompt>(message)) {
-      OnServerUp(sender.server_id);
+    // See AnnounceCreation(). What this replica has sent so far has found no recipient.
+    if (!term && std::holds_alternative<ElectionPrompt>(message)) {
+      is_leader() ? OnServerUp(sender.server_id) : RepeatPreVote(sender);
     }
     return;
   }

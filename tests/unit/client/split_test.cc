@@ -168,6 +168,20 @@ TEST_F(SplitTest, WriteThatOutlivesItsParentIsNotAppliedAgain) {
   EXPECT_EQ(observer.GetAmount(1), 11);
 }
 
+TEST_F(SplitTest, ServerThatMissedSplitsAwaitsNoElectionTimeoutToFormAMajority) {
+  constexpr int64_t kSplitCount = 40;
+  CreateTable(DefineHashTable(1), MakePairs(0, kSplitCount, 1));
+  const std::vector<std::string> addresses = LocateId(0).voter_addresses;
+  GetNode(addresses[0]).Crash(CrashKind::kKill);
+  for (int64_t id = 1; id < kSplitCount; ++id) ASSERT_THAT(client().SplitTablets({id}), IsOk());
+  world().RunFor(3s);
+  GetNode(addresses[1]).Crash(CrashKind::kKill);
+  GetNode(addresses[0]).Start();
+  const Duration start_time = world().now();
+  EXPECT_EQ(client().ScanSorted().value(), MakePairs(0, kSplitCount, 1));
+  EXPECT_LT((world().now() - start_time) / 1ms, kSplitCount * 100);
+}
+
 // An expected failure: it is skipped while the known issue shows.
 TEST_F(SplitTest, KnownIssueWritesWaitForAParentWhoseServersAreLost) {
   CreateTable(DefineHashTable(1), {{1, 0}});
