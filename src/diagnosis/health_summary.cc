@@ -23,6 +23,9 @@ using enum HealthState;
 constexpr size_t kMaxListedCountPerKind = 5;
 // One stall makes a server degraded for a few seconds, which needs no operator.
 constexpr Duration kMinReportedDegradation = 10s;
+// A large cluster always has some slow machines. With one for this many tablet servers, the others
+// can lead their tablets.
+constexpr int kMinServerCountPerSlowServer = 10;
 constexpr Duration kMaxStandbyLag = 30s;
 constexpr std::chrono::seconds kCertificateWarningPeriod = 30 * 24h;
 
@@ -83,6 +86,9 @@ constexpr std::array<KindDescription, kFindingKindCount> kDescriptions = {{
     {"unreachable_server", kWarning,
      "Start it, or check its log and network. If it is gone for good, run "
      "`nyala cluster drain ADDRESS`."},
+    {"slow_server", kWarning,
+     "Check that server's disk, network and CPU load. It leads nothing, but still stores and "
+     "votes."},
     {"too_few_locations", kWarning,
      "Start a tablet server in a third location, or run `nyala cluster drain ADDRESS --cancel`."},
     {"disk_low", kWarning, kDiskStep},
@@ -157,11 +163,6 @@ void AssessServer(const char* role, const proto::ServerStatus& server, int64_t w
     add_finding(kDiskLow, "the disk of ", "has only ", server.disk().free_bytes() / kMiB,
                 " MiB free");
   }
-  const Duration degraded_duration = std::chrono::milliseconds(server.degradation().duration_ms());
-  if (degraded_duration >= kMinReportedDegradation) {
-    add_finding(kDegradedServer, "", "has been degraded for ", degraded_duration / 1s,
-                " s: ", rpc::DescribeDegradation(server.degradation()));
-  }
   if (server.info().has_quarantined_data()) {
     add_finding(kQuarantinedData, "", "has quarantined the data of a damaged or outdated disk");
   }
@@ -172,6 +173,36 @@ void AssessServer(const char* role, const proto::ServerStatus& server, int64_t w
   if (server.omitted_replica_count() != 0) {
     add_finding(kOmittedReplicas, "", "holds ", server.omitted_replica_count(),
                 " replicas that a recovery of the masters has omitted from the catalog");
+  }
+}
+
+// A slow server still votes, so its tablets survive the next failure. One that is partly
+// unreachable may be unable to form a majority with the remaining replica.
+void AssessDegradations(const proto::GetClusterStatusResponse& cluster, HealthSummary& summary) {
+  const auto get_duration = [](const proto::ServerStatus& server) -> Duration {
+    return std::chrono::milliseconds(server.is_live() ? server.degradation().duration_ms() : 0);
+  };
+  const auto is_slow = [&](const proto::ServerStatus& server) {
+    return get_duration(server) >= kMinReportedDegradation &&
+           (server.degradation().reason() == proto::Degradation::SLOW_RESPONSES ||
+            server.degradation().reason() == proto::Degradation::SLOW_DISK);
+  };
+  const auto slow_count = std::ranges::count_if(cluster.master_statuses(), is_slow) +
+                          std::ranges::count_if(cluster.tservers(), is_slow);
+  const bool is_slowness_tolerated =
+      slow_count * kMinServerCountPerSlowServer <=
+      std::ranges::count_if(cluster.tservers(), &proto::ServerStatus::is_live);
+  for (const auto& [role, servers] : {std::pair("master", &cluster.master_statuses()),
+                                      std::pair("tablet server", &cluster.tservers())}) {
+    for (const proto::ServerStatus& server : *servers) {
+      if (get_duration(server) < kMinReportedDegradation) continue;
+      const std::string& address = server.server().address();
+      summary.AddFinding(
+          is_slow(server) && is_slowness_tolerated ? kSlowServer : kDegradedServer,
+          absl::StrCat(role, " ", address, " has been degraded for ", get_duration(server) / 1s,
+                       " s: ", rpc::DescribeDegradation(server.degradation())),
+          address);
+    }
   }
 }
 
@@ -343,6 +374,7 @@ HealthSummary AssessCluster(const proto::GetClusterStatusResponse& cluster) {
   for (const proto::StandbyStatus& table : cluster.standby_tables()) {
     AssessStandbyTable(table, summary);
   }
+  AssessDegradations(cluster, summary);
   AssessLinks(cluster, summary);
   AssessLocations(cluster, summary);
   AssessReleases(cluster, summary);

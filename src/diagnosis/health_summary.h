@@ -30,6 +30,7 @@ enum class FindingKind : uint8_t {
   kChangingWitnesses,
   kBlockedRepair,
   kUnreachableServer,
+  kSlowServer,
   kTooFewLocations,
   kDiskLow,
   kDelayedExpiry,

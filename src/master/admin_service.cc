@@ -174,7 +174,6 @@ proto::GetClusterStatusResponse AdminService::DescribeCluster() const {
   response.set_wall_time_seconds(Duration(context_.runtime.clock.GetWallTimeNanos()) / 1s);
   response.set_moving_count(repair_planner_.CountTablets(TabletCondition::kMoveQueued) +
                             repair_planner_.CountTablets(TabletCondition::kMoving) +
-                            repair_planner_.CountTablets(TabletCondition::kChangingLeader) +
                             replica_balancer_.EstimateUnplannedMoveCount());
   response.set_tablet_count(context_.catalog.tablets().size());
   response.set_under_replicated_count(repair_planner_.under_replicated_count());

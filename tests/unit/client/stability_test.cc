@@ -122,6 +122,25 @@ TEST_F(StabilityTest, HeavyTailedStallsOfAllServersMoveFewLeaderships) {
   EXPECT_EQ(servers_[0]->metrics().GetMetric("server_is_degraded").value(), 1);
 }
 
+TEST_F(StabilityTest, RollingRestartPassesItsChecksAmongStallingAndSlowServers) {
+  has_stalls_ = true;
+  for (const int index : {0, 1}) ImpairLinksFrom(*servers_[index], {.delay = 200ms});
+  RunLoad(1s);
+  world().RunFor(10s);
+  for (const int index : {2, 3}) {
+    const ClusterHealth health = client().CheckCluster();
+    ASSERT_THAT(health.problems, testing::IsEmpty());
+    EXPECT_EQ(std::ranges::count(health.findings, "slow_server", &HealthFinding::kind), 2);
+    servers_[index]->Crash(simulation::CrashKind::kKill);
+    RunLoad(500ms);
+    servers_[index]->Start();
+    const Duration deadline = world().now() + 30s;
+    do {
+      RunLoad(1s);
+    } while (!client().CheckCluster().is_healthy && world().now() < deadline);
+  }
+}
+
 TEST_F(StabilityTest, StepFromIdleToSaturatedProcessorsMovesNoLeadership) {
   for (SimulatedNode* server : servers_) {
     const auto slowdown = static_cast<int64_t>(world().random().GenerateInRange(15, 30));

@@ -60,6 +60,30 @@ TEST(VerdictTest, OnlyALastingDegradationIsAFinding) {
                           Field(&HealthFinding::kind, "disk_low")));
 }
 
+TEST(VerdictTest, OneSlowServerInTenIsAWarningButAnUnreachableOneIsNot) {
+  proto::GetClusterStatusResponse cluster;
+  for (int index = 0; index < 30; ++index) cluster.add_tservers()->set_is_live(true);
+  const auto degrade_server = [&](int index, proto::Degradation::Reason reason) {
+    proto::Degradation& degradation = *cluster.mutable_tservers(index)->mutable_degradation();
+    degradation.set_reason(reason);
+    degradation.set_duration_ms(11'000);
+  };
+  degrade_server(0, proto::Degradation::SLOW_DISK);
+  degrade_server(1, proto::Degradation::SLOW_RESPONSES);
+  degrade_server(2, proto::Degradation::SLOW_RESPONSES);
+  EXPECT_EQ(AssessCluster(cluster).GetState(), HealthState::kWarning);
+  EXPECT_EQ(AssessCluster(cluster).CountFindings(FindingKind::kSlowServer), 3);
+
+  degrade_server(3, proto::Degradation::SLOW_RESPONSES);
+  EXPECT_EQ(AssessCluster(cluster).CountFindings(FindingKind::kDegradedServer), 4);
+  for (const auto reason :
+       {proto::Degradation::UNREACHABLE_FOR_PEERS, proto::Degradation::ADDRESS_UNREACHABLE,
+        proto::Degradation::UNREACHABLE_FOR_CLIENTS}) {
+    degrade_server(3, reason);
+    EXPECT_EQ(AssessCluster(cluster).CountFindings(FindingKind::kDegradedServer), 1) << reason;
+  }
+}
+
 TEST(ActivityTest, ScansAreRankedByTheirSumOverAllServers) {
   std::vector<proto::GetActivityResponse> reports(3);
   const auto add_scan = [&](size_t server_index, uint64_t scan_id, double busy_seconds) {

@@ -22,6 +22,23 @@ TEST(RebalancingVerdictTest, MovesToANewServerWithSlowDisksAreNoDegradation) {
   }));
 }
 
+TEST(RebalancingVerdictTest, LeadershipTransfersAreNoMoves) {
+  TestCluster cluster(3);
+  cluster.InitializeCluster();
+  ASSERT_TRUE(cluster.CreateTable(MakeCreateRequest("events", 30)).ok());
+  cluster.world.RunFor(10s);
+  for (TestServer& server : cluster.tservers) server.node.executor().SetMaxWorkDelay(100ms);
+  proto::SetServerModeRequest request;
+  request.set_address(cluster.tservers[0].GetAddress());
+  request.set_mode(proto::SERVER_MODE_MAINTENANCE);
+  cluster.StartCall(cluster.WaitForLeaderMaster(), proto::METHOD_SET_SERVER_MODE, request);
+  for (const Duration end_time = cluster.world.now() + 3s; cluster.world.now() < end_time;) {
+    ASSERT_EQ(cluster.GetClusterStatus().moving_count(), 0);
+    cluster.world.RunFor(10ms);
+  }
+  EXPECT_EQ(cluster.CountLeaderships(cluster.tservers[0]), 0);
+}
+
 TEST(RebalancingVerdictTest, VoterThatStaysBehindIsReported) {
   TestCluster cluster(3, 1, {}, {.host = {.disk_stall_timeout = 1h}});
   cluster.InitializeCluster();
