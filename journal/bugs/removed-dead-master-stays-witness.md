@@ -1,4 +1,4 @@
-# A dead master stayed a witness after its removal (fixed for masters, open for tablet servers)
+# A dead master stayed a witness after its removal
 
 Reproduction: `removed_dead_master_stays_witness`. **Found by** a model that tested the operator's tools and wrote none of the code.
 
@@ -18,7 +18,8 @@ little about the new case: all 150 that were compared have the same trace as wit
 
 **Cost.** A start needs both of two witnesses, as always with three machines, up to a minute earlier.
 
-**What remains.** A tablet server with fewer than three live witnesses keeps a removed, dead master for the minute, if that was
-its witness. `KnownIssueTabletServerKeepsARemovedDeadMasterAsItsThirdWitness` is the expected failure. The masters could send
-removed IDs with those of draining servers. That was not tried: a master that has joined or restarted since the removal would not
-know them, and each heartbeat response replaces the list.
+**Tablet servers** kept such a master for the minute too. Masters cannot list removed IDs, since one that has joined or restarted does not
+know them. But each heartbeat response lists the present masters, so a tablet server that has a silent witness now treats any other master
+among its witnesses as draining. It takes that list, the draining servers and its own mode only from masters with the latest configuration: one that
+was down at its removal answers from an outdated catalog. That last part was only read, and has no test.
+`TabletServerDropsADeadMasterAsItsThirdWitnessOnceItIsRemoved` was the expected failure.

@@ -47,6 +47,25 @@ void ObserveMasterClock(const proto::HeartbeatResponse& response, const Clock& c
   }
 }
 
+// A removed master says so itself if it runs. Otherwise it would stay a witness for a minute, like
+// a server that may return.
+std::vector<ServerId> ListRemovedMasterWitnesses(const proto::HeartbeatResponse& response,
+                                                 replication::Host& host) {
+  const proto::WitnessStatus witnesses = host.GetServerInfo().witnesses();
+  if (!witnesses.is_changing() || response.masters().empty()) return {};
+  const proto::KnownServers known_servers = host.ListKnownServers();
+  std::vector<ServerId> master_ids;
+  for (const uint64_t id : witnesses.server_ids()) {
+    const auto is_listed_in = [id](const auto& servers) {
+      return std::ranges::count(servers, id, &proto::ServerAddress::server_id) != 0;
+    };
+    if (!is_listed_in(known_servers.tablet_servers()) && !is_listed_in(response.masters())) {
+      master_ids.emplace_back(id);
+    }
+  }
+  return master_ids;
+}
+
 }  // namespace
 
 MasterReporter::MasterReporter(const Runtime& runtime, const TabletServerOptions& options,
@@ -343,7 +362,10 @@ void MasterReporter::OnResponse(Link& link, const proto::HeartbeatResponse& resp
   link.is_in_another_cluster = false;
   link.has_been_confirmed = has_been_confirmed_ = true;
   link.reports.OnResponse(response);
-  link.is_out_of_service = response.is_out_of_service();
+  // A master that was down at its removal answers from an outdated catalog for as long as it runs.
+  const bool has_latest_masters =
+      response.master_configuration_index() >= GetMasterList().configuration_index();
+  link.is_out_of_service = has_latest_masters && response.is_out_of_service();
   host_.SetOutOfService(std::ranges::any_of(links_, [](const LinkRef& other) {
     return other->state == Link::State::kConfirmed && other->is_out_of_service;
   }));
@@ -361,8 +383,7 @@ void MasterReporter::OnResponse(Link& link, const proto::HeartbeatResponse& resp
       host_.SetServerAddress(ServerId(master.server_id()), master.address());
     }
   }
-  if (!link.listed_addresses.empty() &&
-      response.master_configuration_index() >= GetMasterList().configuration_index()) {
+  if (!link.listed_addresses.empty() && has_latest_masters) {
     master_list_epoch_ = host_.GetMasterEpoch();
     master_list_.set_configuration_index(response.master_configuration_index());
     master_list_.mutable_member_addresses()->Assign(link.listed_addresses.begin(),
@@ -371,9 +392,11 @@ void MasterReporter::OnResponse(Link& link, const proto::HeartbeatResponse& resp
   for (const uint64_t server_id : response.lost_server_ids()) {
     host_.DeclareServerLost(ServerId(server_id));
   }
-  const auto& draining_ids = response.draining_server_ids();
+  if (!has_latest_masters) return;
+  std::vector<ServerId> leaving_ids = ListRemovedMasterWitnesses(response, host_);
+  for (const uint64_t id : response.draining_server_ids()) leaving_ids.emplace_back(id);
   const auto& drained_ids = response.drained_server_ids();
-  host_.SetDrainingServers(std::vector<ServerId>(draining_ids.begin(), draining_ids.end()),
+  host_.SetDrainingServers(std::move(leaving_ids),
                            std::vector<ServerId>(drained_ids.begin(), drained_ids.end()));
 }
 

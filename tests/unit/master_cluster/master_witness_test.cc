@@ -1,6 +1,5 @@
 // Masters as witnesses.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -112,19 +111,18 @@ TEST(MasterWitnessTest, DeadMasterStaysTheThirdWitnessUnlessItIsRemoved) {
   EXPECT_EQ(cluster.masters[1].node.metrics().GetMetric("witnesses").value(), 3);
 }
 
-// An expected failure: see journal/bugs/removed-dead-master-stays-witness.md.
-TEST(MasterWitnessTest, KnownIssueTabletServerKeepsARemovedDeadMasterAsItsThirdWitness) {
+TEST(MasterWitnessTest, TabletServerDropsADeadMasterAsItsThirdWitnessOnceItIsRemoved) {
   TestCluster cluster(1);
   cluster.InitializeCluster();
   cluster.world.RunFor(3s);
   cluster.masters[0].node.Crash(CrashKind::kKill);
+  cluster.world.RunFor(10s);
+  EXPECT_EQ(cluster.tservers[0].node.metrics().GetMetric("silent_witnesses").value(), 1);
   proto::ChangeMastersRequest request;
   request.set_remove_address(cluster.masters[0].GetAddress());
   ASSERT_TRUE(ChangeMasters(cluster, request));
   cluster.world.RunFor(10s);
-  const auto silent_count =
-      cluster.tservers[0].node.metrics().GetMetric("silent_witnesses").value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(silent_count, 0), "silent_count");
+  EXPECT_EQ(cluster.tservers[0].node.metrics().GetMetric("silent_witnesses").value(), 0);
 }
 
 TEST(MasterWitnessTest, RemovalThatWouldTakeTheWitnessQuorumOfASilentMasterIsRefused) {
