@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/host_name.h"
+#include "base/witness_quorum.h"
 
 namespace nyala {
 namespace {
@@ -64,7 +65,8 @@ class WitnessSelector {
              (!needs_known_location || candidate.location.empty() == self_.location.empty());
     });
     AddWitnesses(3, IsLive);
-    AddWitnesses(3,
+    // One live witness of three would be no quorum.
+    AddWitnesses(selected_.size() == 2 ? 3 : 2,
                  [](const auto& candidate) { return candidate.failure_duration < kShrinkDelay; });
     // Of three machines, either of the other two must be able to form a majority with this one.
     AddWitnesses(2, [&](const WitnessCandidate& candidate) {
@@ -72,6 +74,9 @@ class WitnessSelector {
         return GetMachine(address) == GetMachine(candidate.address);
       });
     });
+    if (needs_distinct_hosts_ && selected_.size() == 2 && self_.takes_second_witnesses) {
+      AddSecondWitnesses();
+    }
     std::ranges::sort(selected_, {}, &WitnessCandidate::server_id);
     return std::move(selected_);
   }
@@ -105,10 +110,59 @@ class WitnessSelector {
       if (best == candidates_.end() || !is_eligible(*best)) return;
       const WitnessCandidate& added = selected_.emplace_back(*best);
       std::erase_if(candidates_, [&](const WitnessCandidate& candidate) {
-        return candidate.server_id == added.server_id ||
-               GetMachine(candidate.address) == GetMachine(added.address);
+        if (candidate.server_id == added.server_id) return true;
+        if (GetMachine(candidate.address) != GetMachine(added.address)) return false;
+        colocated_candidates_.push_back(candidate);
+        return true;
       });
     }
+  }
+
+  bool HasSameRole(const WitnessCandidate& candidate) const {
+    return candidate.is_master == self_.is_master;
+  }
+
+  // Returns another server on the machine of `first`, or null. A silent witness is kept like a
+  // third one, unless it would make this server's commits depend on the other role.
+  const WitnessCandidate* FindSecondWitness(const WitnessCandidate& first) const {
+    const auto is_eligible = [&](const WitnessCandidate& candidate) {
+      const bool may_be_silent = HasSameRole(first) && HasSameRole(candidate);
+      return GetHost(candidate.address) == GetHost(first.address) &&
+             candidate.address != first.address &&
+             (may_be_silent ? candidate.failure_duration < kShrinkDelay
+                            : IsLive(first) && IsLive(candidate));
+    };
+    // Every quorum needs one of exactly two with this server's role, so those must not share a
+    // machine.
+    const bool prefers_same_role = HasSameRole(selected_[0]) && HasSameRole(selected_[1]);
+    const auto best =
+        std::ranges::min_element(colocated_candidates_, {}, [&](const WitnessCandidate& candidate) {
+          return std::tuple(!is_eligible(candidate), !IsLive(candidate),
+                            HasSameRole(candidate) != prefers_same_role, !candidate.is_witness);
+        });
+    return best != colocated_candidates_.end() && is_eligible(*best) ? &*best : nullptr;
+  }
+
+  // A boot needs both of two witnesses, so one failed disk would prevent it. Of two servers on each
+  // of the two machines it needs three, while either machine alone still witnesses a position.
+  void AddSecondWitnesses() {
+    std::vector<WitnessCandidate> witnesses = selected_;
+    for (const WitnessCandidate& first : selected_) {
+      const WitnessCandidate* second = FindSecondWitness(first);
+      if (second == nullptr) return;
+      witnesses.push_back(*second);
+    }
+    for (const WitnessCandidate& first : selected_) {
+      std::vector<WitnessState> states;
+      states.reserve(witnesses.size());
+      for (const WitnessCandidate& witness : witnesses) {
+        states.push_back(
+            {.answered_offset = GetHost(witness.address) == GetHost(first.address) ? 1U : 0U,
+             .has_same_role = HasSameRole(witness)});
+      }
+      if (GetWitnessedOffset(states) == 0) return;
+    }
+    selected_ = std::move(witnesses);
   }
 
   const WitnessCandidate& self_;
@@ -117,6 +171,7 @@ class WitnessSelector {
   std::map<std::string, std::string, std::less<>> machine_ids_;  // By host name.
   bool needs_distinct_hosts_ = false;
   std::vector<WitnessCandidate> selected_;
+  std::vector<WitnessCandidate> colocated_candidates_;  // On the machine of one in `selected_`.
 };
 
 }  // namespace

@@ -22,12 +22,15 @@ struct WitnessCandidate {
   bool is_leaving = false;
   bool is_witness = false;
   Duration failure_duration{};  // Since its first unanswered call.
+  // Only read for `self`. Release 0.5.0 has at most one witness on each of two other machines.
+  bool takes_second_witnesses = true;
 };
 
 // Returns up to kMaxWitnessCount of `candidates`, sorted by ID. Servers share a machine if their
 // addresses have one host or, unless `self` has none, if they have one `machine_id`. They are on
-// other machines than `self` if there are any, and on distinct ones if there are two. They have the
-// role of `self` as far as possible, and are spread over the locations.
+// other machines than `self` if there are any, and on distinct ones if there are three. Two
+// machines supply two each if both can, and otherwise one. They have the role of `self` as far as
+// possible, and are spread over the locations.
 std::vector<WitnessCandidate> SelectWitnesses(const WitnessCandidate& self,
                                               std::vector<WitnessCandidate> candidates,
                                               const std::vector<std::string>& peer_addresses);

@@ -37,7 +37,9 @@ WitnessSurvey::WitnessSurvey(const proto::GetClusterStatusResponse& cluster) {
                       .location =
                           is_master ? status.info().witnesses().location() : status.location(),
                       .machine_id = status.info().machine_id(),
-                      .is_master = is_master},
+                      .is_master = is_master,
+                      .takes_second_witnesses =
+                          status.info().max_feature_level() >= kRelease06FeatureLevel},
         .is_usable = status.is_live() && status.mode() != proto::SERVER_MODE_DRAINING};
   };
   bool knows_locations = true;  // A master of release 0.5.0 does not report its own.

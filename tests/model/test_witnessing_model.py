@@ -10,6 +10,7 @@ DEFAULT_PARAMETERS = {
     "NEW_SET": "OLD_SET",
     "PAIR": 0,
     "WITNESS_FAULTS": 0,
+    "FAULTY_MACHINE": 0b1,
     "LOSABLE": 0,
     "SEPARATES_FAULTS": 0,  # The victim reaches the remaining witnesses before its rollback.
     "READS": 0,
@@ -29,8 +30,20 @@ def make_cluster_with_losses(witness_count, losable_mask, separates_faults, pair
     }
 
 
+TWO_WITNESSES_PER_MACHINE = {
+    "BOOT_COUNT": 2,
+    "WITNESS_COUNT": 4,
+    "OLD_SET": 0b1111,
+    "WITNESS_FAULTS": 1,
+    "FAULTY_MACHINE": 0b0011,
+}
 CLUSTERS = {
     "three_machines": {"WITNESS_COUNT": 2, "OLD_SET": 0b11, "WITNESS_FAULTS": 1},
+    "two_servers_per_machine": TWO_WITNESSES_PER_MACHINE,
+    "both_roles_per_machine": TWO_WITNESSES_PER_MACHINE | {"PAIR": 0b0101},
+    "machine_with_both_roles_lost": make_cluster_with_losses(
+        4, 0b0011, separates_faults=True, pair_mask=0b0101
+    ),
     "four_machines": {"WITNESS_FAULTS": 1},
     "four_voters": {"VOTER_COUNT": 4},
     "five_voters": {"BOOT_COUNT": 2, "VOTER_COUNT": 5, "WITNESS_COUNT": 4, "OLD_SET": 0b1111},

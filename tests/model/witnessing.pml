@@ -68,8 +68,9 @@ bool has_rolled_back;
 byte recorded_boots[WITNESS_COUNT];
 byte recorded_offsets[WITNESS_COUNT];
 bool has_witness_failed;
-bool is_witness_outdated; /* Witness 0 was rolled back, and has not heard from the victim since. */
-bool is_witness_replaced; /* A new server with an empty disk runs at the address of witness 0. */
+/* The witnesses in FAULTY_MACHINE share a machine, whose disks fail together. */
+byte outdated_witnesses; /* They were rolled back, and have not heard from the victim since. */
+bool is_witness_replaced; /* New servers with empty disks run at their addresses. */
 byte lost_witnesses;
 bool is_loss_recent; /* The remaining witnesses have not formed a quorum for the victim's position. */
 
@@ -133,7 +134,7 @@ inline count_answers(boot) {
 #if defined(WEAKENED_REPLACEMENT_ANSWERS) || defined(WEAKENED_LOST_WITNESS_RETURNS)
 #define ANSWERS(witness) true
 #else
-#define ANSWERS(witness) ((witness != 0 || !is_witness_replaced) && (lost_witnesses >> witness & 1) == 0)
+#define ANSWERS(witness) (((FAULTY_MACHINE >> witness & 1) == 0 || !is_witness_replaced) && (lost_witnesses >> witness & 1) == 0)
 #endif
 
 inline call_witness(boot, witness) {
@@ -143,7 +144,7 @@ inline call_witness(boot, witness) {
     recorded_boots[witness] = boot;
     recorded_offsets[witness] = boots[boot].disk.end_offset;
     boots[boot].answered_offsets[witness] = boots[boot].disk.end_offset;
-    is_witness_outdated = is_witness_outdated && (witness != 0 || boot != current);
+    outdated_witnesses = outdated_witnesses & ~((boot == current) << witness);
     read_answer_mask = read_answer_mask | (has_read_started && boot == read_boot) << witness;
     count_answers(boot)
   }
@@ -167,8 +168,13 @@ inline start_boot(source) {
 }
 
 inline erase_witness_record() {
-  recorded_boots[0] = 0;
-  recorded_offsets[0] = 0
+  for (loop_index : 0 .. WITNESS_COUNT - 1) {
+    if
+    :: FAULTY_MACHINE >> loop_index & 1 -> recorded_boots[loop_index] = 0; recorded_offsets[loop_index] = 0
+    :: else
+    fi
+  }
+  loop_index = 0
 }
 
 inline start_read(boot) {
@@ -255,7 +261,7 @@ init {
   :: d_step { snapshot.end_offset == 0; copy_disk(snapshot, boots[current].disk) }
   :: d_step { current + 1 < BOOT_COUNT; start_boot(boots[current].disk) }
   :: d_step {
-       current + 1 < BOOT_COUNT && snapshot.end_offset != 0 && !is_witness_outdated && !is_loss_recent;
+       current + 1 < BOOT_COUNT && snapshot.end_offset != 0 && outdated_witnesses == 0 && !is_loss_recent;
 #if WITNESS_SHARES_ROLLBACK || defined(WEAKENED_WITNESS_ON_SAME_MACHINE) || defined(WEAKENED_ANSWER_BEFORE_SYNC)
        /* The witness shares the rollback, or loses power with the position still in memory. */
        erase_witness_record();
@@ -268,7 +274,7 @@ init {
        !has_witness_failed && !has_rolled_back;
        has_witness_failed = true;
 #ifndef WEAKENED_POSITION_NOT_RESENT
-       is_witness_outdated = true;
+       outdated_witnesses = FAULTY_MACHINE;
 #endif
        erase_witness_record()
      }

@@ -248,8 +248,10 @@ void WitnessRecruiter::FinishProbes() {
     const ServerId server_id(member.server_id());
     auto candidate = std::ranges::find(candidates, server_id, &WitnessCandidate::server_id);
     if (candidate == candidates.end()) {
+      const std::optional<PositionPublisher::Site>& site = publisher_.GetSite(server_id);
       candidate = candidates.insert(candidate, {.server_id = server_id,
                                                 .address = server_state_.GetAddress(server_id),
+                                                .machine_id = site ? site->machine_id : "",
                                                 .is_master = member.is_master()});
     }
     candidate->is_witness = true;

@@ -115,6 +115,39 @@ TEST(WitnessSelectionTest, TakesOneProcessOfEachOtherMachineAndPrefersItsOwnRole
   EXPECT_THAT(SelectAddresses({{.address = "a:2"}, {.address = "a:3"}}), ElementsAre("a:2", "a:3"));
 }
 
+TEST(WitnessSelectionTest, TakesTwoProcessesOfEachOfTwoOtherMachines) {
+  std::vector<WitnessCandidate> candidates = {{.address = "b:3", .is_master = true},
+                                              {.address = "b:1"},
+                                              {.address = "b:2"},
+                                              {.address = "c:3", .is_master = true},
+                                              {.address = "c:1"}};
+  EXPECT_THAT(SelectAddresses(candidates), ElementsAre("b:1", "b:2", "c:3", "c:1"));
+  candidates.push_back({.address = "d:1"});
+  EXPECT_THAT(SelectAddresses(candidates), ElementsAre("b:1", "c:1", "d:1"));
+  // Every quorum would need one of the two tablet servers, which share a machine.
+  candidates = {{.address = "b:1"},
+                {.address = "b:2"},
+                {.address = "c:3", .is_master = true},
+                {.address = "c:4", .is_master = true}};
+  EXPECT_THAT(SelectAddresses(candidates), ElementsAre("b:1", "c:3"));
+  candidates.push_back({.address = "b:3", .is_master = true});
+  EXPECT_THAT(SelectAddresses(candidates), ElementsAre("b:1", "c:3", "c:4", "b:3"));
+}
+
+TEST(WitnessSelectionTest, KeepsASilentSecondWitnessForAMinuteIfItsMachineHasTwoOfTheSameRole) {
+  std::vector<WitnessCandidate> candidates = {
+      {.address = "b:1", .is_witness = true, .failure_duration = 10s},
+      {.address = "b:2", .is_witness = true, .failure_duration = 10s},
+      {.address = "c:1", .is_witness = true},
+      {.address = "c:2", .is_witness = true}};
+  EXPECT_THAT(SelectAddresses(candidates, {"b:1"}), ElementsAre("b:1", "b:2", "c:1", "c:2"));
+  candidates[1].is_master = true;
+  EXPECT_THAT(SelectAddresses(candidates, {"b:1"}), ElementsAre("b:1", "c:1"));
+  candidates[1].is_master = false;
+  candidates[0].failure_duration = candidates[1].failure_duration = 1h;
+  EXPECT_THAT(SelectAddresses(candidates, {"b:1"}), ElementsAre("b:1", "c:1"));
+}
+
 TEST(WitnessSelectionTest, KeepsAMinorityInEachOfThreeLocations) {
   std::vector<WitnessCandidate> candidates;
   for (const char* location : {"x", "y", "z"}) {
@@ -168,7 +201,9 @@ TEST(WitnessSelectionTest, RecognizesAMachineUnderSeveralHostNames) {
        {.server_id = ServerId(4), .address = "t2:1", .machine_id = "two"},
        {.server_id = ServerId(5), .address = "t3:1", .machine_id = "three"}},
       {"t2:1", "t3:1"});
-  EXPECT_THAT(selected, ElementsAre(testing::Field(&WitnessCandidate::address, "t2:1"),
+  EXPECT_THAT(selected, ElementsAre(testing::Field(&WitnessCandidate::address, "m2:1"),
+                                    testing::Field(&WitnessCandidate::address, "m3:1"),
+                                    testing::Field(&WitnessCandidate::address, "t2:1"),
                                     testing::Field(&WitnessCandidate::address, "t3:1")));
 }
 
@@ -182,6 +217,14 @@ TEST(WitnessSelectionTest, KeepsASilentWitnessOnlyWhereTooFewOthersRemain) {
   EXPECT_THAT(SelectAddresses(candidates, {"b:1"}), ElementsAre("c:1", "d:1"));
   candidates.pop_back();
   EXPECT_THAT(SelectAddresses(candidates, {"b:2"}), ElementsAre("b:1", "c:1"));
+}
+
+TEST(WitnessSelectionTest, KeepsNoMajorityOfSilentWitnessesWhoseMachineIsUnknown) {
+  EXPECT_THAT(SelectAddresses({{.address = "b1:1", .is_witness = true, .failure_duration = 10s},
+                               {.address = "b2:1", .is_witness = true, .failure_duration = 10s},
+                               {.address = "c:1", .is_witness = true},
+                               {.address = "c:2", .is_witness = true}}),
+              ElementsAre("b1:1", "c:1"));
 }
 
 TEST(StragglerTrackerTest, ExpiresOnlyOpenWaitsAfterTheBoundedTimeout) {

@@ -88,13 +88,11 @@ class Cluster:
         master_count=3,
         master_flags=(),
         tserver_flags=(),
-        shares_machines=False,
     ):
         self.directory = directory
         directory.mkdir(exist_ok=True)
-        master_subnet = 1 if shares_machines else 2
         self.masters = [
-            Server(self, "master", index, f"127.0.{master_subnet}.{index + 1}", master_flags)
+            Server(self, "master", index, f"127.0.2.{index + 1}", master_flags)
             for index in range(master_count)
         ]
         self.tservers = [
