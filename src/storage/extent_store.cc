@@ -15,6 +15,7 @@
 #include "absl/strings/strip.h"
 #include "base/check.h"
 #include "base/checksum.h"
+#include "runtime/file_errors.h"
 #include "runtime/read_retry.h"
 #include "runtime/scheduler.h"
 #include "storage/open_file_cache.h"
@@ -29,6 +30,7 @@ constexpr size_t kWriteBufferBytes = 1 * kMiB;
 constexpr Duration kRemovalBatchDuration = 5ms;
 constexpr int kRemovalPauseFactor = 3;
 constexpr Duration kMaxRemovalPause = 50ms;
+constexpr Duration kRemovalRetryDelay = 1s;
 constexpr absl::string_view kFileSuffix = ".extents";
 
 struct PackedFile;
@@ -130,6 +132,9 @@ class Directory : public std::enable_shared_from_this<Directory> {
       const absl::Status status = file_system().Remove(GetFilePath(*file_id));
       if (status.ok() || absl::IsNotFound(status)) {
         RemoveFileId(*file_id);
+      } else if (IsResourceShortage(status)) {
+        ReleaseFile(*file_id);
+        return kRemovalRetryDelay;
       } else {
         runtime_.logger.LogWarning("Cannot remove %s before the next start: %s",
                                    GetFilePath(*file_id), status.ToString());

@@ -4,10 +4,12 @@
 #include <string>
 
 #include "absl/status/status.h"
+#include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
 #include "base/ids.h"
 #include "base/units.h"
 #include "proto/common.pb.h"
+#include "schema/types.h"
 
 namespace nyala::tserver {
 
@@ -15,7 +17,9 @@ inline proto::TabletError MakeTabletError(proto::TabletError::Code code,
                                           absl::string_view message) {
   proto::TabletError error;
   error.set_code(code);
-  error.set_message(std::string(message));
+  // A path need not be UTF-8, without which Protobuf refuses the whole response.
+  const bool is_utf8 = schema::IsValidUtf8({message.data(), message.size()});
+  error.set_message(is_utf8 ? std::string(message) : absl::CHexEscape(message));
   return error;
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/coding.h"
+#include "runtime/file_errors.h"
 #include "wal/error_correction.h"
 
 namespace nyala::wal {
@@ -70,7 +71,8 @@ absl::Status BatchWriter::WriteBatch(Batch& batch) {
   NYALA_RETURN_IF_ERROR(file_->Write(position, {{batch.bytes, zeros}}));
   file_bytes_ = std::max(file_bytes_, end_position + zeros.size());
   if (const absl::Status status = file_->Sync(); !status.ok()) {
-    return absl::IsResourceExhausted(status) ? absl::InternalError(status.message()) : status;
+    // A failed sync may have discarded the batch, so it must not be repeated.
+    return IsResourceShortage(status) ? absl::InternalError(status.message()) : status;
   }
 
   // Lets recovery tell damage to this batch from a torn write. The kernel writes it back later.
@@ -85,7 +87,7 @@ absl::Status BatchWriter::WriteBatch(Batch& batch) {
   const absl::Status status =
       file_->Write(end_position, {{marker, parity_, marker, parity_, annotation, padding}});
   // A copy-on-write file system can refuse it anyway, and the batch is durable without it.
-  return absl::IsResourceExhausted(status) ? absl::OkStatus() : status;
+  return IsResourceShortage(status) ? absl::OkStatus() : status;
 }
 
 }  // namespace nyala::wal

@@ -436,7 +436,8 @@ absl::Status RepairLog(const Runtime& runtime, const std::string& directory_path
 }
 
 bool HasUnconfirmedEnd(FileSystem& file_system, const std::string& directory_path) {
-  return file_system.OpenFile(GetUnconfirmedEndPath(directory_path), OpenMode::kReadOnly).ok();
+  return !absl::IsNotFound(
+      file_system.OpenFile(GetUnconfirmedEndPath(directory_path), OpenMode::kReadOnly).status());
 }
 
 absl::Status ConfirmLogEnd(FileSystem& file_system, const std::string& directory_path) {

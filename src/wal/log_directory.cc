@@ -73,7 +73,7 @@ absl::Status LogDirectory::CreateFile(const LogFile& file) const {
 absl::Status LogDirectory::ReplaceFile(uint64_t sequence, std::string_view contents) const {
   absl::Status status = WriteDurably(GetUnfinishedPath(), OpenMode::kCreateNew, contents);
   if (status.ok()) status = RenameDurably(GetUnfinishedPath(), GetFilePath(sequence));
-  if (absl::IsResourceExhausted(status)) file_system_.Remove(GetUnfinishedPath()).IgnoreError();
+  if (!status.ok()) file_system_.Remove(GetUnfinishedPath()).IgnoreError();
   return status;
 }
 
@@ -85,8 +85,13 @@ absl::Status LogDirectory::RecycleFile(uint64_t oldest_sequence, const LogFile& 
 }
 
 absl::Status LogDirectory::RemoveFile(uint64_t sequence) const {
-  NYALA_RETURN_IF_ERROR(file_system_.Remove(GetFilePath(sequence)));
+  NYALA_RETURN_IF_ERROR(RemoveIfPresent(GetFilePath(sequence)));
   return file_system_.SyncDirectory(path_);
+}
+
+absl::Status LogDirectory::RemoveUnusedFile(uint64_t sequence) const {
+  NYALA_RETURN_IF_ERROR(RemoveIfPresent(GetUnfinishedPath()));
+  return RemoveFile(sequence);
 }
 
 absl::Status LogDirectory::ResetFile(const LogFile& file) const {
@@ -94,6 +99,11 @@ absl::Status LogDirectory::ResetFile(const LogFile& file) const {
 }
 
 std::string LogDirectory::GetUnfinishedPath() const { return path_ + "/" + kUnfinishedName; }
+
+absl::Status LogDirectory::RemoveIfPresent(const std::string& path) const {
+  const absl::Status status = file_system_.Remove(path);
+  return absl::IsNotFound(status) ? absl::OkStatus() : status;
+}
 
 absl::Status LogDirectory::WriteDurably(const std::string& path, OpenMode mode,
                                         std::string_view bytes) const {

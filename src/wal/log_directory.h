@@ -40,7 +40,11 @@ class LogDirectory {
   // The same, with the blocks of the oldest file.
   absl::Status RecycleFile(uint64_t oldest_sequence, const LogFile& file) const;
 
-  absl::Status RemoveFile(uint64_t sequence) const;  // The oldest or the newest file.
+  // Removes the oldest or the newest file, which may be missing.
+  absl::Status RemoveFile(uint64_t sequence) const;
+
+  // Removes the newest file, and what a failed CreateFile() or RecycleFile() for it has left.
+  absl::Status RemoveUnusedFile(uint64_t sequence) const;
 
   // Replaces the contents of an existing file atomically.
   absl::Status ReplaceFile(uint64_t sequence, std::string_view contents) const;
@@ -50,6 +54,7 @@ class LogDirectory {
 
  private:
   std::string GetUnfinishedPath() const;
+  absl::Status RemoveIfPresent(const std::string& path) const;
   absl::Status WriteDurably(const std::string& path, OpenMode mode, std::string_view bytes) const;
   absl::Status RenameDurably(const std::string& old_path, const std::string& new_path) const;
 

@@ -9,6 +9,7 @@
 #include "absl/container/btree_set.h"
 #include "absl/strings/str_format.h"
 #include "base/check.h"
+#include "runtime/file_errors.h"
 #include "runtime/scheduler.h"
 #include "runtime/slow_operation_log.h"
 #include "wal/batch_writer.h"
@@ -22,7 +23,12 @@ namespace {
 // A batch buffer is reused if it is small, or if its last batch filled a good part of it.
 constexpr size_t kMaxIdleBufferBytes = 64 * kKiB;
 constexpr size_t kMaxBufferOversizeFactor = 8;
-constexpr Duration kDiskFullRetryInterval = 100ms;
+constexpr Duration kRetryInterval = 100ms;
+
+absl::StatusOr<uint64_t> GetFileBytes(const LogDirectory& directory, uint64_t sequence) {
+  NYALA_ASSIGN_OR_RETURN(const auto file, directory.OpenFile(sequence, OpenMode::kReadOnly));
+  return file->GetSize();
+}
 
 class FileLog final : public WriteAheadLog {
  public:
@@ -72,6 +78,7 @@ class FileLog final : public WriteAheadLog {
   struct ReleasedFile {
     uint64_t sequence;
     LogOffset release_offset;  // The release is durable once this offset is synced.
+    bool is_recyclable = true;
   };
 
   struct PendingRead {
@@ -90,7 +97,9 @@ class FileLog final : public WriteAheadLog {
   void FinishSync(Batch last_batch);
   void StartRead(PendingRead read);
   void MaintainFiles();
-  void RemoveNewestSpareFile();
+  void RemoveUnusedFile();
+  void FinishMaintenanceStep(const absl::Status& status);
+  uint64_t GetNextSpareSequence() const { return files_.back().sequence + spare_files_.size() + 1; }
   void Fail(const absl::Status& status);
 
   const Runtime runtime_;
@@ -104,7 +113,10 @@ class FileLog final : public WriteAheadLog {
   std::deque<ReleasedFile> released_files_;
   std::deque<LogFile> files_;
   std::deque<LogFile> spare_files_;
-  bool is_maintaining_files_ = false;
+  bool is_maintaining_files_ = false;  // Also while a failed step waits for its retry.
+  bool has_unused_file_ = false;       // A file with GetNextSpareSequence() may exist.
+  bool is_maintenance_failing_ = false;
+  Timer maintenance_timer_{runtime_.executor};
   uint64_t ended_sequence_ = 0;
   // See StartErasure(). The sequence is that of the last such file, once no such spare is left.
   bool is_removing_spare_files_ = false;
@@ -222,9 +234,10 @@ void FileLog::WriteSyncingBatches() {
       },
       [this](const absl::Status& status) {
         if (status.ok()) return FinishSync(std::move(syncing_batches_.front()));
-        if (!absl::IsResourceExhausted(status)) return Fail(status);
-        runtime_.metrics.CountEvent("wal_disk_full_retries_total");
-        retry_timer_.Start(runtime_.clock.GetMonotonicTime() + kDiskFullRetryInterval,
+        if (!IsResourceShortage(status)) return Fail(status);
+        runtime_.metrics.CountEvent(absl::IsResourceExhausted(status) ? "wal_disk_full_retries_total"
+                                                                      : "wal_write_retries_total");
+        retry_timer_.Start(runtime_.clock.GetMonotonicTime() + kRetryInterval,
                            [this] { WriteSyncingBatches(); });
       });
 }
@@ -338,18 +351,14 @@ std::optional<LogOffset> FileLog::FindErasureEndOffset() const {
   return file->start_offset;
 }
 
-// Only the newest file can be removed without leaving a gap in the sequence numbers.
-void FileLog::RemoveNewestSpareFile() {
+void FileLog::RemoveUnusedFile() {
   is_maintaining_files_ = true;
-  const uint64_t sequence = spare_files_.back().sequence;
-  spare_files_.pop_back();
   ComputeOnWorker(
       runtime_.executor, WorkQueue::kRead,
-      [this, sequence] { return directory_.RemoveFile(sequence); },
+      [this, sequence = GetNextSpareSequence()] { return directory_.RemoveUnusedFile(sequence); },
       [this](const absl::Status& status) {
-        if (!status.ok() && !absl::IsNotFound(status)) return Fail(status);
-        is_maintaining_files_ = false;
-        MaintainFiles();
+        has_unused_file_ = !status.ok();
+        FinishMaintenanceStep(status);
       });
 }
 
@@ -357,9 +366,13 @@ void FileLog::RemoveNewestSpareFile() {
 // The steps use the read queue, since a flush or compaction would delay them for too long.
 void FileLog::MaintainFiles() {
   if (is_maintaining_files_ || is_file_missing_) return;
-  if (is_removing_spare_files_) {
-    if (!spare_files_.empty()) return RemoveNewestSpareFile();
-    is_removing_spare_files_ = false;
+  // Only the newest file can be removed without leaving a gap in the sequence numbers.
+  if (is_removing_spare_files_ && !has_unused_file_ && !spare_files_.empty()) {
+    spare_files_.pop_back();
+    has_unused_file_ = true;
+  }
+  if (has_unused_file_) return RemoveUnusedFile();
+  if (std::exchange(is_removing_spare_files_, false)) {
     erased_sequence_ = ended_sequence_ = files_.back().sequence;
   }
   std::optional<uint64_t> released_sequence;
@@ -367,14 +380,14 @@ void FileLog::MaintainFiles() {
       (pinned_sequences_.empty() ||
        *pinned_sequences_.begin() > released_files_.front().sequence)) {
     released_sequence = released_files_.front().sequence;
-    released_files_.pop_front();
   } else if (!spare_files_.empty()) {
     return;
   }
   is_maintaining_files_ = true;
-  const LogFile spare = CreateIdentity(files_.back().sequence + spare_files_.size() + 1);
-  const bool may_recycle =
-      spare_files_.size() < options_.max_spare_file_count && released_sequence > erased_sequence_;
+  const LogFile spare = CreateIdentity(GetNextSpareSequence());
+  const bool may_recycle = spare_files_.size() < options_.max_spare_file_count &&
+                           released_sequence > erased_sequence_ &&
+                           released_files_.front().is_recyclable;
   ComputeOnWorker(
       runtime_.executor, WorkQueue::kRead,
       // Returns whether `spare` was added.
@@ -384,12 +397,10 @@ void FileLog::MaintainFiles() {
           NYALA_RETURN_IF_ERROR(directory_.CreateFile(spare));
           return true;
         }
-        const auto file = directory_.OpenFile(*released_sequence, OpenMode::kReadOnly);
-        if (absl::IsNotFound(file.status())) return false;
-        NYALA_RETURN_IF_ERROR(file.status());
-        NYALA_ASSIGN_OR_RETURN(const uint64_t file_bytes, (*file)->GetSize());
         // An oversized file would keep its space for ever.
-        const bool is_recycled = may_recycle && file_bytes <= max_file_bytes;
+        const bool is_recycled =
+            may_recycle &&
+            GetFileBytes(directory_, *released_sequence).value_or(UINT64_MAX) <= max_file_bytes;
         NYALA_RETURN_IF_ERROR(is_recycled ? directory_.RecycleFile(*released_sequence, spare)
                                           : directory_.RemoveFile(*released_sequence));
         runtime_.metrics.CountEvent(is_recycled ? "wal_recycled_files_total"
@@ -397,19 +408,32 @@ void FileLog::MaintainFiles() {
         return is_recycled;
       },
       [this, released_sequence, spare](const absl::StatusOr<bool>& is_spare_added) {
-        if (absl::IsResourceExhausted(is_spare_added.status()) && !released_sequence) {
-          is_maintaining_files_ = false;  // The next sync tries again.
-          return;
+        if (is_spare_added.ok()) {
+          is_maintenance_failing_ = false;
+          if (*is_spare_added) spare_files_.push_back(spare);
+          if (released_sequence) released_files_.pop_front();
+          removed_sequence_ = released_sequence.value_or(removed_sequence_);
+        } else {
+          has_unused_file_ = true;
+          if (released_sequence) released_files_.front().is_recyclable = false;
         }
-        if (!is_spare_added.ok()) {
-          Fail(is_spare_added.status());
-          return;
-        }
-        if (*is_spare_added) spare_files_.push_back(spare);
-        removed_sequence_ = released_sequence.value_or(removed_sequence_);
-        is_maintaining_files_ = false;
-        MaintainFiles();
+        FinishMaintenanceStep(is_spare_added.status());
       });
+}
+
+// No record depends on a step, so a failed one is repeated. Meanwhile the current file grows.
+void FileLog::FinishMaintenanceStep(const absl::Status& status) {
+  const auto start_next_step = [this] {
+    is_maintaining_files_ = false;
+    MaintainFiles();
+  };
+  if (status.ok()) return start_next_step();
+  runtime_.metrics.CountEvent("wal_maintenance_failures_total");
+  if (!std::exchange(is_maintenance_failing_, true)) {
+    runtime_.logger.LogWarning("Cannot add or remove a log file; retrying until it succeeds: %s",
+                               status.message());
+  }
+  maintenance_timer_.Start(runtime_.clock.GetMonotonicTime() + kRetryInterval, start_next_step);
 }
 
 void FileLog::Fail(const absl::Status& status) {

@@ -6,6 +6,7 @@
 #include "replication/log/log_record.h"
 #include "replication/log/shared_log.h"
 #include "replication/transport/peer_transport.h"
+#include "runtime/file_errors.h"
 #include "runtime/scheduler.h"
 
 namespace nyala::replication {
@@ -20,6 +21,7 @@ constexpr Duration kReorderingInterval = 50ms;
 constexpr Duration kThrottleTimeout = 200ms;
 // Shared among all tablets, slow reads of the log might gain on none of them.
 constexpr Duration kMaxTurnDuration = 2s;
+constexpr Duration kReadRetryDelay = 100ms;
 constexpr LogIndex kSampledEntryCount = 64;
 
 }  // namespace
@@ -135,10 +137,10 @@ void CatchUpSender::StartRound(ServerId server_id) {
                                 const absl::StatusOr<std::vector<SharedBuffer>>& records) mutable {
         if (records.ok()) {
           FinishRound(server_id, std::move(batches), *records);
-        } else if (absl::IsDataLoss(records.status())) {
-          AbandonRound(server_id, std::move(batches), records.status());
+        } else if (IsResourceShortage(records.status())) {
+          RetryRound(server_id, std::move(batches));
         } else {
-          environment_.runtime.process.Terminate(records.status());
+          AbandonRound(server_id, std::move(batches), records.status());
         }
       });
 }
@@ -159,6 +161,17 @@ void CatchUpSender::PrepareForLogRead(PeerQueue& queue, std::vector<Batch>& batc
       queue.turn_end_time = environment_.GetTime() + kMaxTurnDuration;
     }
   }
+}
+
+// The groups defer their entries again when the round ends without them.
+void CatchUpSender::RetryRound(ServerId server_id, std::vector<Batch> batches) {
+  environment_.runtime.metrics.CountEvent("log_read_retries_total");
+  for (Batch& batch : batches) batch.entries.clear();
+  environment_.runtime.executor.ScheduleTimer(
+      environment_.GetTime() + kReadRetryDelay,
+      [this, server_id, batches = std::move(batches)]() mutable {
+        FinishRound(server_id, std::move(batches), {});
+      });
 }
 
 // The replicas' state is intact in memory, so checkpoints can replace the damaged records.

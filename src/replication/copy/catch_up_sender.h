@@ -52,6 +52,7 @@ class CatchUpSender {
   bool PrioritizeQuorums(ServerId server_id, PeerQueue& queue);
   void StartRound(ServerId server_id);
   void PrepareForLogRead(PeerQueue& queue, std::vector<Batch>& batches);
+  void RetryRound(ServerId server_id, std::vector<Batch> batches);
   void AbandonRound(ServerId server_id, std::vector<Batch> batches, const absl::Status& cause);
   void ThrottleWrites(ServerId server_id, HostedReplica& replica, LogIndex sent_index);
   void OnCopyProgress(ServerId sender_id, const proto::CopyProgress& progress);

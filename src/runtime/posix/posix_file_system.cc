@@ -25,8 +25,15 @@ namespace {
 
 constexpr size_t kMinWritebackBytes = 512 * kKiB;
 
+// Abseil also gives ResourceExhausted for EMFILE, ENFILE and ENOMEM, but callers take that code for
+// a full disk.
 absl::Status MakeError(int error_number, const char* operation, const std::string& path) {
-  return absl::ErrnoToStatus(error_number, absl::StrFormat("cannot %s %s", operation, path));
+  const absl::Status status =
+      absl::ErrnoToStatus(error_number, absl::StrFormat("cannot %s %s", operation, path));
+  const bool is_disk_full = error_number == ENOSPC || error_number == EDQUOT;
+  return absl::IsResourceExhausted(status) && !is_disk_full
+             ? absl::UnavailableError(status.message())
+             : status;
 }
 
 // A direct read reports the block layer's code, where a buffered one reports EIO. The last two are
@@ -261,6 +268,7 @@ class PosixFileSystem final : public FileSystem {
   }
 
   absl::Status Remove(const std::string& path) override {
+    if (unlink(path.c_str()) == 0) return absl::OkStatus();  // Needs no descriptor.
     std::error_code error;
     const uintmax_t removed_count = std::filesystem::remove_all(path, error);
     if (!error && removed_count > 0) return absl::OkStatus();

@@ -273,12 +273,23 @@ void TlsSession::SendPlaintext() {
     }
     key_record_count_ += 1 + buffer.size() / SSL3_RT_MAX_PLAIN_LENGTH;
     size_t written_count = 0;
-    // The BIO takes everything, so this fails only in a session whose reads fail too.
-    SSL_write_ex(ssl_.get(), buffer.data(), buffer.size(), &written_count);
+    // The BIO takes everything, but OpenSSL may fail to allocate its record buffer.
+    if (SSL_write_ex(ssl_.get(), buffer.data(), buffer.size(), &written_count) != 1) {
+      return FailAfterWrite(absl::UnavailableError("TLS error: " + TakeOpenSslError()));
+    }
   }
   plaintext_.clear();
   plaintext_bytes_ = 0;
   SendCiphertext();
+}
+
+// Later bytes must not follow a gap. The handler is not called from within its own Write().
+void TlsSession::FailAfterWrite(absl::Status status) {
+  failure_ = std::move(status);
+  StreamHandler* handler = handler_;
+  Close();
+  handler_ = handler;
+  environment_.executor().Post([self = shared_from_this()] { self->Fail(self->failure_); });
 }
 
 void TlsSession::SendCiphertext() {

@@ -99,6 +99,7 @@ class TlsSession final : public std::enable_shared_from_this<TlsSession>, privat
   void Refuse(const std::string& reason);
   void Fail(absl::Status status);
   void SendPlaintext();
+  void FailAfterWrite(absl::Status status);
   void SendCiphertext();
 
   TlsEnvironment& environment_;

@@ -141,6 +141,7 @@ SimulatedDisk::SimulatedDisk(EventQueue& events, SeededRandom& random)
 
 absl::StatusOr<std::unique_ptr<File>> SimulatedDisk::OpenFile(const std::string& path,
                                                               OpenMode mode) {
+  NYALA_RETURN_IF_ERROR(CheckDescriptors());
   InodePointer inode;
   if (mode == OpenMode::kCreateNew) {
     NYALA_RETURN_IF_ERROR(BeginOperation());
@@ -169,6 +170,7 @@ absl::Status SimulatedDisk::CreateDirectories(const std::string& path) {
 }
 
 absl::StatusOr<std::vector<std::string>> SimulatedDisk::ListDirectory(const std::string& path) {
+  NYALA_RETURN_IF_ERROR(CheckDescriptors());
   NYALA_RETURN_IF_ERROR(CheckAttached());
   NYALA_ASSIGN_OR_RETURN(const InodePointer directory, FindInode(path));
   if (!directory->is_directory) {
@@ -205,6 +207,7 @@ absl::Status SimulatedDisk::CreateHardLink(const std::string& path, const std::s
 }
 
 absl::Status SimulatedDisk::Remove(const std::string& path) {
+  NYALA_RETURN_IF_ERROR(CheckDescriptors());
   NYALA_RETURN_IF_ERROR(BeginOperation());
   NYALA_ASSIGN_OR_RETURN(InodePointer inode, FindInode(path));
   NYALA_ASSIGN_OR_RETURN(DirectoryEntry source, FindEntry(path));
@@ -213,6 +216,7 @@ absl::Status SimulatedDisk::Remove(const std::string& path) {
 }
 
 absl::Status SimulatedDisk::SyncDirectory(const std::string& path) {
+  NYALA_RETURN_IF_ERROR(CheckDescriptors());
   NYALA_RETURN_IF_ERROR(BeginOperation());
   NYALA_ASSIGN_OR_RETURN(const InodePointer directory, FindInode(path));
   ++sync_count_;
@@ -246,6 +250,7 @@ absl::StatusOr<DiskSpace> SimulatedDisk::GetDiskSpace(const std::string& /*path*
 
 absl::StatusOr<uint64_t> SimulatedDisk::ResizeReserveFile(const std::string& path,
                                                           int64_t delta_bytes) {
+  NYALA_RETURN_IF_ERROR(CheckDescriptors());
   NYALA_RETURN_IF_ERROR(CheckAttached());
   if (is_full_ && delta_bytes != 0) return MakeDiskFullError(path);
   return reserve_bytes_ += std::clamp(delta_bytes, -static_cast<int64_t>(reserve_bytes_),
@@ -320,6 +325,11 @@ void SimulatedDisk::LoseUnsyncedChanges() {
 
 absl::Status SimulatedDisk::CheckAttached() const {
   return is_attached_ ? absl::OkStatus() : absl::AbortedError("the simulated process has ended");
+}
+
+absl::Status SimulatedDisk::CheckDescriptors() const {
+  return are_descriptors_exhausted_ ? absl::UnavailableError("too many open files")
+                                    : absl::OkStatus();
 }
 
 absl::Status SimulatedDisk::BeginOperation() {

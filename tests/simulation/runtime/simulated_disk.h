@@ -55,6 +55,8 @@ class SimulatedDisk final : public FileSystem {
   static constexpr uint64_t kDefaultCapacityBytes = uint64_t{1} << 40;
   void SetCapacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   uint64_t GetUsedBytes() const;
+  // While set, each operation that needs a descriptor gives Unavailable. So does Remove().
+  void SetDescriptorsExhausted(bool are_exhausted) { are_descriptors_exhausted_ = are_exhausted; }
   // While set, File::Sync() and SyncDirectory() fail.
   void SetSyncFailing(bool is_failing) { is_sync_failing_ = is_failing; }
   // Without direct I/O, a read in CacheMode::kBypass uses the page cache.
@@ -116,6 +118,7 @@ class SimulatedDisk final : public FileSystem {
   };
 
   absl::Status CheckAttached() const;
+  absl::Status CheckDescriptors() const;
   absl::Status BeginOperation();
   absl::StatusOr<InodePointer> FindInode(const std::string& path) const;
   // The parent directory of `path` must exist; the entry itself need not.
@@ -134,6 +137,7 @@ class SimulatedDisk final : public FileSystem {
   std::vector<DirectoryChange> unsynced_changes_;
   bool is_attached_ = true;
   bool is_full_ = false;
+  bool are_descriptors_exhausted_ = false;
   uint64_t capacity_bytes_ = kDefaultCapacityBytes;
   uint64_t reserve_bytes_ = 0;
   bool is_sync_failing_ = false;

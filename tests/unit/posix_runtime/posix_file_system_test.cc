@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include "unit/posix_runtime/test_support.h"
 
@@ -30,6 +31,19 @@ TEST_F(PosixFileSystemTest, WritesMorePiecesThanOneSystemCallTakes) {
   ASSERT_TRUE(file->Read(3, bytes).ok());
   EXPECT_EQ(bytes, expected_bytes);
   EXPECT_TRUE(absl::IsOutOfRange(file->Read(4, bytes)));
+}
+
+TEST_F(PosixFileSystemTest, LackOfDescriptorsIsNoFullDiskAndAllowsARemoval) {
+  ASSERT_TRUE(file_system_->OpenFile(path_, OpenMode::kCreateNew).ok());
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const rlimit zero_limit{0, limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &zero_limit), 0);
+  const absl::Status open_status = file_system_->OpenFile(path_, OpenMode::kReadWrite).status();
+  const absl::Status removal_status = file_system_->Remove(path_);
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  EXPECT_TRUE(absl::IsUnavailable(open_status)) << open_status;
+  EXPECT_EQ(removal_status, absl::OkStatus());
 }
 
 TEST_F(PosixFileSystemTest, MixesDirectAndBufferedTransfersOnOneFile) {

@@ -1,10 +1,26 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <openssl/pem.h>
+#include <openssl/ssl.h>
 #include <openssl/x509v3.h>
+
+#include <atomic>
 
 #include "runtime/posix/tls_context.h"
 #include "unit/posix_runtime/echo_peers.h"
+
+// The linker redirects the product's calls of SSL_write_ex() here. The next call with this size
+// fails, as if OpenSSL had no memory for its record buffer.
+static std::atomic<size_t> failing_write_bytes = 0;
+
+// NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming)
+extern "C" int __real_SSL_write_ex(SSL* ssl, const void* bytes, size_t size, size_t* written);
+extern "C" int __wrap_SSL_write_ex(SSL* ssl, const void* bytes, size_t size, size_t* written) {
+  size_t expected_size = size;
+  if (failing_write_bytes.compare_exchange_strong(expected_size, 0)) return 0;
+  return __real_SSL_write_ex(ssl, bytes, size, written);
+}
+// NOLINTEND(bugprone-reserved-identifier, readability-identifier-naming)
 
 namespace nyala::posix {
 namespace {
@@ -84,6 +100,16 @@ TEST_F(TlsNetworkTest, CarriesMessagesOfAnySize) {
     EXPECT_TRUE(*response == bytes) << size;
   }
   EXPECT_GT(server_.runtime().metrics.GetMetric("tls_key_updates_total").value(), 0);
+}
+
+TEST_F(TlsNetworkTest, FailedWriteClosesTheSession) {
+  EchoClient client(IssueCertificate("reader"));
+  ASSERT_TRUE(client.Call(server_.address()).ok());
+  failing_write_bytes = 512 * kKiB;
+  const absl::Status status = client.Call(server_.address(), GenerateBytes(512 * kKiB)).status();
+  EXPECT_EQ(failing_write_bytes.exchange(0), 0);
+  EXPECT_THAT(status.ToString(), HasSubstr("TLS error"));
+  EXPECT_TRUE(client.Call(server_.address()).ok());
 }
 
 TEST_F(TlsNetworkTest, EachRoleMayCallOnlyItsMethods) {

@@ -56,6 +56,25 @@ TEST(DamageTest, RunningLeaderReplacesItsDamagedLogByCheckpoints) {
   EXPECT_FALSE(cluster.GetHost(0).HasQuarantinedData());
 }
 
+TEST(DamageTest, LeaderWithoutDescriptorsReadsItsLogLater) {
+  ListCluster cluster(3);
+  cluster.CreateTablets(3);
+  cluster.GetNode(2).Crash(CrashKind::kKill);
+  cluster.AppendToAll(200);
+  simulation::SimulatedNode& leader = cluster.GetNode(0);
+  leader.disk().SetDescriptorsExhausted(true);
+  cluster.GetNode(2).Start();
+  cluster.world().RunFor(5s);
+  ASSERT_TRUE(leader.is_running()) << leader.termination_reason();
+  EXPECT_FALSE(cluster.HasConverged());
+  EXPECT_LE(cluster.GetCounter("log_read_retries_total"), 50);
+
+  leader.disk().SetDescriptorsExhausted(false);
+  cluster.world().RunFor(1s);
+  EXPECT_TRUE(cluster.HasConverged());
+  EXPECT_EQ(cluster.GetCounter("copies_started_total"), 0);
+}
+
 TEST(DamageTest, CheckpointsEndWhileACopyPinsADamagedLog) {
   // One checkpoint of every tablet exceeds a log file, and so makes the next release due.
   ListCluster cluster(

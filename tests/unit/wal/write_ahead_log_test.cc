@@ -144,6 +144,33 @@ TEST(WriteAheadLogTest, FileOfOverTwiceTheConfiguredSizeIsNotKeptAsASpare) {
   EXPECT_LE(checked.ListFiles().size(), 3);
 }
 
+TEST(WriteAheadLogTest, LackOfDescriptorsAtAnyStepOnlyDelaysTheLog) {
+  for (uint64_t operation_count = 1; operation_count <= 60; ++operation_count) {
+    SCOPED_TRACE(testing::Message() << "operation " << operation_count);
+    CheckedLog checked(operation_count, 2 * kKiB);
+    ASSERT_TRUE(checked.Open().ok());
+    AppendBatches(checked, 40);
+    simulation::SimulatedDisk& disk = checked.node().disk();
+    disk.RunBeforeOperation(operation_count, [&] { disk.SetDescriptorsExhausted(true); });
+    if (operation_count % 3 == 0) checked.log().StartErasure();
+    checked.ReleaseBefore(checked.records().back().location.offset);
+    for (int index = 0; index < 40; ++index) {
+      checked.AppendRecord();
+      checked.log().RequestSync();
+      checked.world().RunFor(50ms);
+    }
+    ASSERT_TRUE(checked.node().is_running()) << checked.node().termination_reason();
+    disk.SetDescriptorsExhausted(false);
+    AppendBatches(checked, 20);
+    checked.ReleaseBefore(checked.records().back().location.offset);
+    checked.world().RunFor(5s);
+    EXPECT_FALSE(checked.log().IsErasing());
+    EXPECT_LE(checked.ListFiles().size(), 3);
+    checked.Crash(CrashKind::kPowerLoss);
+    ASSERT_EQ(checked.Open(), absl::OkStatus());
+  }
+}
+
 TEST(WriteAheadLogTest, FailedSyncStopsTheServerAndConfirmsNothing) {
   CheckedLog checked(1, 16 * kMiB);
   ASSERT_TRUE(checked.Open().ok());
