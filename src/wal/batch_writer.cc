@@ -32,7 +32,8 @@ BatchWriter::BatchWriter(const LogDirectory& directory, const LogOptions& option
       max_prewrite_bytes_(std::min(options.max_prewrite_bytes, options.file_bytes)),
       sector_bytes_(
           std::clamp<uint64_t>(std::bit_floor(options.file_bytes / 16), 1, options.sector_bytes)),
-      parity_(std::min(options.parity_bytes, options.file_bytes / 8), '\0') {}
+      parity_(std::min(options.parity_bytes, options.file_bytes / 8), '\0'),
+      archive_(directory, options.file_bytes / 4) {}
 
 uint64_t BatchWriter::CountPaddingBytes(uint64_t end_position) const {
   return (sector_bytes_ - end_position % sector_bytes_) % sector_bytes_;
@@ -59,7 +60,9 @@ absl::Status BatchWriter::WriteBatch(Batch& batch) {
   const uint64_t position = batch.file.GetPosition(batch.offset);
   const uint64_t end_position = position + batch.bytes.size();
   std::string zeros;
-  const std::string annotation = EncodeAnnotation(batch.annotation, batch.file.salt, end_position);
+  const std::string annotation = EncodeAnnotation(
+      batch.annotation.is_archived ? std::string_view() : batch.annotation.contents,
+      batch.file.salt, end_position);
   const uint64_t trailer_bytes = 2 * (kBatchHeaderBytes + parity_.size()) + annotation.size();
   if (end_position + trailer_bytes > file_bytes_) {
     const uint64_t prewrite_bytes =
@@ -86,7 +89,14 @@ absl::Status BatchWriter::WriteBatch(Batch& batch) {
   // One damaged range can include the end of the batch and the first marker, but not the second.
   const absl::Status status =
       file_->Write(end_position, {{marker, parity_, marker, parity_, annotation, padding}});
-  // A copy-on-write file system can refuse it anyway, and the batch is durable without it.
+  if (batch.annotation.is_archived) {
+    // Only a salvage misses it.
+    archive_
+        .AppendAnnotation({batch.file.salt, batch.offset + batch.bytes.size(),
+                           std::move(batch.annotation.contents)})
+        .IgnoreError();
+  }
+  // A copy-on-write file system can refuse the marker anyway, and the batch is durable without it.
   return IsResourceShortage(status) ? absl::OkStatus() : status;
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "absl/status/status.h"
+#include "wal/annotation_archive.h"
 #include "wal/log_directory.h"
 #include "wal/log_format.h"
 
@@ -15,8 +16,8 @@ struct Batch {
   LogFile file;
   LogOffset offset = 0;
   uint64_t retained_sequence = 0;
-  std::string bytes;       // See SealBatch().
-  std::string annotation;  // May be empty.
+  std::string bytes;  // See SealBatch().
+  Annotation annotation;
 
   // Appends the concatenation of `pieces`, which must not be empty, and returns its size.
   uint32_t AppendRecord(std::initializer_list<std::string_view> pieces);
@@ -45,6 +46,7 @@ class BatchWriter {
   const uint64_t max_prewrite_bytes_;
   const uint64_t sector_bytes_;
   std::string parity_;  // Of the batches in `file_`.
+  AnnotationArchiveWriter archive_;
   std::unique_ptr<File> file_;
   uint64_t file_sequence_ = 0;
   uint64_t file_bytes_ = 0;

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/coding.h"
+#include "wal/annotation_archive.h"
 #include "wal/error_correction.h"
 #include "wal/file_scanner.h"
 
@@ -274,12 +275,17 @@ class LogSalvager {
     std::ranges::copy_if(files, std::back_inserter(used_files), &SurveyedFile::is_used);
     std::ranges::stable_sort(used_files, {},
                              [](const SurveyedFile& file) { return file.identity.start_offset; });
+    const std::vector<ArchivedAnnotation> annotations = ReadAnnotationArchive(directory);
     uint64_t first_sequence = UINT64_MAX;
     uint64_t last_sequence = 0;
     for (const SurveyedFile& file : used_files) {
       if (file.identity.sequence < last_sequence) options_.on_gap(result_.end_offset);
       last_sequence = file.identity.sequence;
       first_sequence = std::min(first_sequence, last_sequence);
+      for (const ArchivedAnnotation& annotation : annotations) {
+        if (annotation.salt != file.identity.salt) continue;
+        options_.on_archived_annotation(annotation.end_offset, annotation.contents);
+      }
       NYALA_ASSIGN_OR_RETURN(auto scanner, FileScanner::Open(directory, last_sequence, kMode));
       NYALA_RETURN_IF_ERROR(SalvageFile(scanner, file));
       // Without the header, these batches may be from before the file was recycled. Those name a

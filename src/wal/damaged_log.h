@@ -27,6 +27,9 @@ struct SalvageOptions {
   // Called at each point of the sequence of records where synced ones are missing, with the offset
   // from which they are.
   std::function<void(LogOffset)> on_gap = [](LogOffset /*offset*/) {};
+  // Called for the archived annotations of a file's batches, in order, before that file's records.
+  std::function<void(LogOffset end_offset, std::string_view contents)> on_archived_annotation =
+      [](LogOffset /*end_offset*/, std::string_view /*contents*/) {};
 };
 
 struct SalvageResult {

@@ -55,6 +55,11 @@ absl::StatusOr<std::unique_ptr<File>> LogDirectory::OpenFile(uint64_t sequence,
   return file_system_.OpenFile(GetFilePath(sequence), mode);
 }
 
+absl::StatusOr<std::unique_ptr<File>> LogDirectory::OpenArchiveFile(int file_index,
+                                                                    OpenMode mode) const {
+  return file_system_.OpenFile(absl::StrFormat("%s/annotations-%d", path_, file_index), mode);
+}
+
 absl::StatusOr<std::unique_ptr<File>> LogDirectory::OpenSpareFile(const LogFile& file) const {
   absl::StatusOr<std::unique_ptr<File>> opened = OpenFile(file.sequence, OpenMode::kReadWrite);
   if (absl::IsNotFound(opened.status())) opened = OpenFile(file.sequence, OpenMode::kCreateNew);

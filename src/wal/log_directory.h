@@ -30,6 +30,9 @@ class LogDirectory {
   std::string GetFilePath(uint64_t sequence) const;
   absl::StatusOr<std::unique_ptr<File>> OpenFile(uint64_t sequence, OpenMode mode) const;
 
+  // See annotation_archive.h. May run beside the methods below.
+  absl::StatusOr<std::unique_ptr<File>> OpenArchiveFile(int file_index, OpenMode mode) const;
+
   // Opens the spare `file` for its first batch, and restores it if it is missing or truncated. The
   // sync of that batch makes the header durable. May run beside the methods below.
   absl::StatusOr<std::unique_ptr<File>> OpenSpareFile(const LogFile& file) const;

@@ -235,8 +235,9 @@ void FileLog::WriteSyncingBatches() {
       [this](const absl::Status& status) {
         if (status.ok()) return FinishSync(std::move(syncing_batches_.front()));
         if (!IsResourceShortage(status)) return Fail(status);
-        runtime_.metrics.CountEvent(absl::IsResourceExhausted(status) ? "wal_disk_full_retries_total"
-                                                                      : "wal_write_retries_total");
+        runtime_.metrics.CountEvent(absl::IsResourceExhausted(status)
+                                        ? "wal_disk_full_retries_total"
+                                        : "wal_write_retries_total");
         retry_timer_.Start(runtime_.clock.GetMonotonicTime() + kRetryInterval,
                            [this] { WriteSyncingBatches(); });
       });

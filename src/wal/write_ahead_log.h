@@ -43,13 +43,21 @@ struct LogOptions {
   uint64_t sector_bytes = kDeviceBlockBytes;
 };
 
+// Describes a batch and earlier ones to SalvageLog(). It is written after the sync, and not synced.
+struct Annotation {
+  std::string contents;  // May be empty.
+  // An archived one has any size, and outlasts later batches. Any other follows the sync marker,
+  // where it has a size limit, and where the next batch overwrites it.
+  bool is_archived = false;
+};
+
 // Used on the loop only. A failed write or sync calls Process::Terminate(), and nothing is reported
 // as synced afterwards. Only a write that finds the disk full is repeated until it succeeds.
 class WriteAheadLog {
  public:
   using RecordVisitor = absl::FunctionRef<absl::Status(RecordLocation, std::string_view record)>;
   using ReadCallback = absl::AnyInvocable<void(absl::StatusOr<std::vector<SharedBuffer>>)>;
-  using AnnotationEncoder = absl::AnyInvocable<std::string(size_t max_bytes)>;
+  using AnnotationEncoder = absl::AnyInvocable<Annotation(size_t max_bytes)>;
 
   // Creates or replays the log, blocking. `visit_record` gets a gap-free sequence of records in
   // append order: it includes every record that was synced and not released, and it may start with
@@ -71,8 +79,7 @@ class WriteAheadLog {
   // it ends and includes the records appended in the meantime.
   virtual void RequestSync() = 0;
 
-  // `encoder` runs as each sync starts, after its last record. Its result is written behind the
-  // sync marker, unsynced, and SalvageLog() returns that of the last batch.
+  // `encoder` runs as each sync starts, after its last record.
   virtual void SetAnnotationEncoder(AnnotationEncoder encoder) = 0;
 
   // Greater than the offset of every appended record, and at most that of the next one. The records

@@ -16,22 +16,29 @@ constexpr int64_t kMaxSummaryBytesPerSecond = 4 * kKiB;
 LogSummarizer::LogSummarizer(ReplicaSet& replicas)
     : replicas_(replicas),
       dependencies_(replicas.dependencies()),
-      timer_(dependencies_.environment.runtime.executor),
-      summary_ticket_(dependencies_.log.file_log().GetAppendedOffset()) {}
+      full_schedule_(dependencies_),
+      brief_schedule_(dependencies_) {}
 
 void LogSummarizer::OnLogSynced() {
-  const wal::LogOffset ticket = dependencies_.log.GetSyncTicket();
-  if (ticket <= summary_ticket_) return;
-  const bool is_due = ticket - summary_ticket_ >= kLogBytesPerSummaryByte * summary_bytes_;
-  if (timer_.is_pending() && !is_due) return;
-  const Duration delay =
-      std::max(kMinSummaryDelay,
-               Duration(1s) * static_cast<int64_t>(summary_bytes_) / kMaxSummaryBytesPerSecond);
-  timer_.Start(dependencies_.environment.GetTime() + (is_due ? 0s : delay),
-               [this] { AppendSummary(); });
+  UpdateSchedule(full_schedule_, /*is_full=*/true);
+  if (full_schedule_.byte_count > 2 * brief_schedule_.byte_count + kMaxSummaryBytesPerSecond) {
+    UpdateSchedule(brief_schedule_, /*is_full=*/false);
+  }
 }
 
-void LogSummarizer::AppendSummary() {
+void LogSummarizer::UpdateSchedule(Schedule& schedule, bool is_full) {
+  const wal::LogOffset ticket = dependencies_.log.GetSyncTicket();
+  if (ticket <= schedule.ticket) return;
+  const bool is_due = ticket - schedule.ticket >= kLogBytesPerSummaryByte * schedule.byte_count;
+  if (schedule.timer.is_pending() && !is_due) return;
+  const Duration delay =
+      std::max(kMinSummaryDelay, Duration(1s) * static_cast<int64_t>(schedule.byte_count) /
+                                     kMaxSummaryBytesPerSecond);
+  schedule.timer.Start(dependencies_.environment.GetTime() + (is_due ? 0s : delay),
+                       [this, is_full] { AppendSummary(is_full); });
+}
+
+void LogSummarizer::AppendSummary(bool is_full) {
   // The reserve of a full disk is for the records that keep the groups working.
   if (dependencies_.environment.space->is_full()) return;
   SharedLog& log = dependencies_.log;
@@ -48,15 +55,31 @@ void LogSummarizer::AppendSummary() {
     state.set_last_index(group.log().last_index());
     state.set_last_term(group.log().last_term().value());
   }
+  const auto count_bytes = [&] {
+    return log.file_log().GetAppendedOffset() - summary.start_offset();
+  };
+  uint64_t omissible_bytes = 0;
   log.AppendRedundantRecords([&] {
-    dependencies_.server_state.AppendFullRecord();
+    ServerState& server_state = dependencies_.server_state;
+    server_state.AppendOwnState();
+    if (is_full) {
+      const uint64_t own_bytes = count_bytes();
+      server_state.AppendSharedState();
+      server_state.common_states().AppendAllStates();
+      omissible_bytes = count_bytes() - own_bytes;
+    }
     dependencies_.witness_service.AppendFullRecord();
     log.AppendServerRecord(record);
   });
-  summary_ticket_ = log.GetSyncTicket();
-  summary_bytes_ = log.file_log().GetAppendedOffset() - summary.start_offset();
+  const auto restart_schedule = [&](Schedule& schedule, uint64_t byte_count) {
+    schedule.timer.Cancel();
+    schedule.ticket = log.GetSyncTicket();
+    schedule.byte_count = byte_count;
+  };
+  restart_schedule(brief_schedule_, count_bytes() - omissible_bytes);
+  if (is_full) restart_schedule(full_schedule_, count_bytes());
   dependencies_.environment.runtime.metrics.GetMetric("log_summaries_bytes_total")
-      .Add(static_cast<int64_t>(summary_bytes_));
+      .Add(static_cast<int64_t>(count_bytes()));
 }
 
 }  // namespace nyala::replication

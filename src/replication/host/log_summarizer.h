@@ -14,14 +14,26 @@ class LogSummarizer {
   void OnLogSynced();
 
  private:
-  void AppendSummary();
+  struct Schedule {
+    explicit Schedule(const ReplicaDependencies& dependencies)
+        : timer(dependencies.environment.runtime.executor),
+          ticket(dependencies.log.file_log().GetAppendedOffset()) {}
+
+    Timer timer;
+    // Of the last such summary, with the server's state before it.
+    wal::LogOffset ticket;
+    uint64_t byte_count = 0;
+  };
+
+  void UpdateSchedule(Schedule& schedule, bool is_full);
+  void AppendSummary(bool is_full);
 
   ReplicaSet& replicas_;
   const ReplicaDependencies& dependencies_;
-  Timer timer_;
-  // Of the last summary, with the server's state before it.
-  wal::LogOffset summary_ticket_;
-  uint64_t summary_bytes_ = 0;
+  // Only a *full* summary repeats the shared state and the common states. Their loss affects no
+  // vote, so they must not postpone the rest.
+  Schedule full_schedule_;
+  Schedule brief_schedule_;
 };
 
 }  // namespace nyala::replication

@@ -1,6 +1,7 @@
 #include "replication/log/log_salvage.h"
 
 #include <algorithm>
+#include <deque>
 #include <set>
 #include <utility>
 
@@ -49,15 +50,16 @@ class GapTolerantReplay {
   explicit GapTolerantReplay(SalvageMode mode) : mode_(mode) {}
 
   void AddGap(wal::LogOffset offset) {
-    if (!has_gap_ || has_summary_after_gap_) unknown_offset_ = offset;
-    has_gap_ = has_gap_after_shared_state_ = true;
-    has_summary_after_gap_ = false;
-    contiguous_offset_ = UINT64_MAX;
-    detached_ = {};
-    for (const auto& [tablet_id, replica] : replicas_) unverified_ids_.insert(tablet_id);
+    ApplyArchivedSummaries(offset);
+    OpenGap(offset);
+  }
+
+  void AddArchivedSummary(wal::LogOffset end_offset, std::string_view bytes) {
+    archived_summaries_.emplace_back(end_offset, bytes);
   }
 
   absl::Status AddRecord(wal::RecordLocation location, std::string_view record) {
+    ApplyArchivedSummaries(location.offset);
     contiguous_offset_ = std::min(contiguous_offset_, location.offset);
     end_offset_ = location.offset + wal::kRecordHeaderBytes + location.size;
     ByteReader reader(record);
@@ -91,28 +93,14 @@ class GapTolerantReplay {
     return log_.replay.AddRecord(location, record);
   }
 
-  // Uses the tail summary in place of a LogSummary, if none follows the last gap.
-  absl::Status AddTailSummary(const wal::SalvageResult& files) {
-    const std::optional<TailSummary> tail = TailSummary::Decode(files.annotation);
-    if (!has_gap_ || has_summary_after_gap_ || !tail || !CoversAllGaps(*tail, files)) {
-      return absl::OkStatus();
-    }
-    proto::LogSummary summary;
-    summary.set_start_offset(UINT64_MAX);
-    summary.set_clock(tail->clock);
-    for (const auto& [tablet_id, known_state] : voting_states_) {
-      proto::VotingState& state = *summary.add_replicas() = known_state;
-      state.set_tablet_id(tablet_id.value());
-      state.set_term(replicas_[tablet_id].hard_state.term.value());
-      const auto latest = tail->replicas.find(tablet_id);
-      if (latest == tail->replicas.end()) continue;
-      state.set_term(std::max(state.term(), latest->second.term));
-      state.set_last_term(latest->second.last_entry_id.term);
-      state.set_last_index(latest->second.last_entry_id.index);
-    }
-    AddSummary(summary);
-    return AddServerRecord(
-        {}, EncodeRecordType(RecordType::kServer) + tail->MakeServerRecord().SerializeAsString());
+  // Called after the last record.
+  void ApplyLastSummaries(const wal::SalvageResult& files) {
+    ApplyArchivedSummaries(files.end_offset - std::min<uint64_t>(files.end_offset, 1));
+    const bool is_archived =
+        !archived_summaries_.empty() && archived_summaries_.front().first == files.end_offset;
+    ApplyTailSummary(is_archived ? archived_summaries_.front().second : files.annotation,
+                     files.end_offset);
+    archived_summaries_.clear();
   }
 
   // See SalvageReplicas().
@@ -151,7 +139,8 @@ class GapTolerantReplay {
     std::erase_if(replicas_, [&](const auto& entry) { return !IsUsable(entry.second); });
     log_.files = files;
     log_.files.is_end_unconfirmed |= HasUnconfirmedTruncation(files);
-    log_.is_damage_known = has_summary_after_gap_ || !(has_gap_ || files.lacks_oldest_file);
+    log_.is_damage_known = (has_summary_after_gap_ || !has_gap_) &&
+                           (has_complete_summary_ || !files.lacks_oldest_file);
     return std::move(log_);
   }
 
@@ -163,14 +152,57 @@ class GapTolerantReplay {
     state.set_last_index(id.index);
   }
 
-  bool CoversAllGaps(const TailSummary& tail, const wal::SalvageResult& files) const {
+  void OpenGap(wal::LogOffset offset) {
+    if (!has_gap_ || has_summary_after_gap_) unknown_offset_ = offset;
+    has_gap_ = has_gap_after_shared_state_ = true;
+    has_summary_after_gap_ = false;
+    contiguous_offset_ = UINT64_MAX;
+    detached_ = {};
+    for (const auto& [tablet_id, replica] : replicas_) unverified_ids_.insert(tablet_id);
+  }
+
+  // Applies those that end by `offset`. Each covers only the part of a gap before its end.
+  void ApplyArchivedSummaries(wal::LogOffset offset) {
+    for (; !archived_summaries_.empty() && archived_summaries_.front().first <= offset;
+         archived_summaries_.pop_front()) {
+      const auto& [end_offset, bytes] = archived_summaries_.front();
+      const bool is_within_gap = contiguous_offset_ == UINT64_MAX;
+      if (ApplyTailSummary(bytes, end_offset) && is_within_gap) OpenGap(end_offset);
+    }
+  }
+
+  // Uses the summary in place of a LogSummary at `end_offset`, if none follows the last gap.
+  // Returns whether it covers all gaps before that offset.
+  bool ApplyTailSummary(std::string_view bytes, wal::LogOffset end_offset) {
+    if (!has_gap_ || has_summary_after_gap_) return false;
+    const std::optional<TailSummary> tail = TailSummary::Decode(bytes);
+    if (!tail || !CoversAllGaps(*tail, end_offset)) return false;
+    proto::LogSummary summary;
+    summary.set_clock(tail->clock);
+    for (const auto& [tablet_id, known_state] : voting_states_) {
+      proto::VotingState& state = *summary.add_replicas() = known_state;
+      state.set_tablet_id(tablet_id.value());
+      state.set_term(replicas_[tablet_id].hard_state.term.value());
+      const auto latest = tail->replicas.find(tablet_id);
+      if (latest == tail->replicas.end()) continue;
+      state.set_term(std::max(state.term(), latest->second.term));
+      state.set_last_term(latest->second.last_entry_id.term);
+      state.set_last_index(latest->second.last_entry_id.index);
+    }
+    AddReplicaStates(summary);
+    has_summary_after_gap_ = AddServerRecord({}, EncodeRecordType(RecordType::kServer) +
+                                                     tail->MakeServerRecord().SerializeAsString())
+                                 .ok();
+    return has_summary_after_gap_;
+  }
+
+  bool CoversAllGaps(const TailSummary& tail, wal::LogOffset end_offset) const {
     const auto is_known = [&](wal::LogOffset offset) {
       return offset < unknown_offset_ || std::ranges::binary_search(offsets_after_gap_, offset);
     };
-    // The records of a torn batch follow `files.end_offset`.
-    return tail.start_offset <= unknown_offset_ && end_offset_ <= files.end_offset &&
-           (has_complete_summary_ || !files.lacks_oldest_file) &&
-           std::ranges::all_of(tail.required_offsets, is_known) &&
+    // The records of a torn batch follow `end_offset`.
+    return tail.start_offset <= unknown_offset_ && unknown_offset_ <= end_offset &&
+           end_offset_ <= end_offset && std::ranges::all_of(tail.required_offsets, is_known) &&
            std::ranges::all_of(tail.replicas, [&](const auto& entry) {
              return voting_states_.contains(entry.first);
            });
@@ -322,9 +354,14 @@ class GapTolerantReplay {
 
   void AddSummary(const proto::LogSummary& summary) {
     // The summary's first record has the identity. Padding and a batch header may precede it.
-    has_summary_after_gap_ |=
+    const bool is_complete =
         std::max(summary.start_offset(), identity_offset_) >= contiguous_offset_;
-    has_complete_summary_ |= has_summary_after_gap_;
+    has_summary_after_gap_ |= is_complete;
+    has_complete_summary_ |= is_complete;
+    AddReplicaStates(summary);
+  }
+
+  void AddReplicaStates(const proto::LogSummary& summary) {
     server_.clock = std::max(server_.clock, summary.clock());
     std::set<TabletId> deleted_ids;
     for (const auto& [tablet_id, replica] : replicas_) deleted_ids.insert(tablet_id);
@@ -357,6 +394,8 @@ class GapTolerantReplay {
   wal::LogOffset identity_offset_ = 0;             // Of the last record with an identity.
   wal::LogOffset unknown_offset_ = 0;  // The start of the first gap that no summary follows.
   std::vector<wal::LogOffset> offsets_after_gap_;  // Of the records other than entries.
+  // The end offsets and bytes of the tail summaries that the replay has not reached.
+  std::deque<std::pair<wal::LogOffset, std::string>> archived_summaries_;
   bool has_complete_summary_ = false;
   bool has_gap_ = false;
   bool has_gap_after_shared_state_ = false;
@@ -374,8 +413,10 @@ absl::StatusOr<SalvagedLog> SalvageReplicas(FileSystem& file_system,
       wal::SalvageLog(file_system, log_directory,
                       std::bind_front(&GapTolerantReplay::AddRecord, &replay),
                       {.includes_torn_batch = mode == SalvageMode::kAllEntries,
-                       .on_gap = std::bind_front(&GapTolerantReplay::AddGap, &replay)}));
-  NYALA_RETURN_IF_ERROR(replay.AddTailSummary(files));
+                       .on_gap = std::bind_front(&GapTolerantReplay::AddGap, &replay),
+                       .on_archived_annotation =
+                           std::bind_front(&GapTolerantReplay::AddArchivedSummary, &replay)}));
+  replay.ApplyLastSummaries(files);
   // A rebuilt or retained log has its identity in its last record.
   if (!replay.has_identity()) replay.AddGap(files.end_offset);
   if (has_missing_extent) replay.CheckExtents(has_missing_extent, files.unreadable_block_count > 0);

@@ -174,6 +174,15 @@ void ServerState::AddChildTombstone(TabletId tablet_id, Timestamp creation_times
 }
 
 void ServerState::AppendFullRecord() {
+  proto::HostRecord record = EncodeOwnState();
+  record.set_shared_state(environment_.delegate->EncodeSharedState());
+  log_.AppendServerRecord(record);
+  common_states_.AppendAllStates();
+}
+
+void ServerState::AppendOwnState() { log_.AppendServerRecord(EncodeOwnState()); }
+
+proto::HostRecord ServerState::EncodeOwnState() {
   proto::HostRecord record;
   *record.mutable_identity() = identity_;
   *record.mutable_witness_configuration() = witness_configuration_;
@@ -189,9 +198,7 @@ void ServerState::AppendFullRecord() {
   for (const auto& [tablet_id, state] : damaged_replicas_) *record.add_damaged_replicas() = state;
   child_tombstones_.AddToRecord(record);
   if (!is_master()) *record.mutable_clock_gaps() = clock_gaps_.list();
-  record.set_shared_state(environment_.delegate->EncodeSharedState());
-  log_.AppendServerRecord(record);
-  common_states_.AppendAllStates();
+  return record;
 }
 
 void ServerState::AppendSharedState() {

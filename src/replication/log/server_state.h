@@ -73,6 +73,8 @@ class ServerState {
 
   // Logs all of the state, so that earlier records of it can be released.
   void AppendFullRecord();
+  // The same without the shared state and the common states, which may take megabytes.
+  void AppendOwnState();
 
   // Logs the delegate's shared state. It must precede the checkpoints that rely on it.
   void AppendSharedState();
@@ -102,6 +104,7 @@ class ServerState {
   proto::BootHistory GetBootHistory() const;
 
  private:
+  proto::HostRecord EncodeOwnState();
   bool DetectRelocation() const;
   void ForgetAddresses(Timestamp last_timestamp);
   bool IsAddressDurable(ServerId server_id) const;

@@ -33,8 +33,11 @@ absl::Status SharedLog::Open(const std::string& directory, LogReplay& replay) {
   if (replay.LacksTermStart()) outdated_end_offset_ = log_->GetAppendedOffset();
   tail_.Restart(log_->GetAppendedOffset());
   log_->SetAnnotationEncoder([this](size_t max_bytes) {
-    return tail_.EncodeSummary(log_->GetAppendedOffset(),
-                               environment_.hybrid_clock.GetLatestTimestamp(), max_bytes);
+    wal::Annotation annotation = tail_.EncodeSummary(
+        log_->GetAppendedOffset(), environment_.hybrid_clock.GetLatestTimestamp(), max_bytes);
+    // The reserve of a full disk is for the records that keep the groups working.
+    if (annotation.is_archived && environment_.space->is_full()) annotation = {};
+    return annotation;
   });
   return replay.CheckComplete();
 }
@@ -70,7 +73,7 @@ void SharedLog::AppendEntry(TabletId tablet_id, LogIndex index, LogIndex commit_
   const wal::RecordLocation location = Append(record.EncodePrefix(buffer), entry.payload.view());
   entry.stored_offset = location.offset;
   entry.stored_size = location.size;
-  tail_.AddReplicaState(location.offset, tablet_id, entry.term, {entry.term.value(), index});
+  tail_.AddReplicaState(tablet_id, entry.term, {entry.term.value(), index});
 }
 
 void SharedLog::AppendHardState(TabletId tablet_id, raft::HardState hard_state,
@@ -79,8 +82,7 @@ void SharedLog::AppendHardState(TabletId tablet_id, raft::HardState hard_state,
   AppendVarint(body, tablet_id.value(), hard_state.term.value(), hard_state.has_voted,
                log.last_term().value(), log.last_index());
   Append(EncodeRecordType(RecordType::kHardState), body);
-  tail_.AddReplicaState(last_record_offset_, tablet_id, hard_state.term,
-                        {log.last_term().value(), log.last_index()});
+  tail_.AddReplicaState(tablet_id, hard_state.term, {log.last_term().value(), log.last_index()});
 }
 
 wal::RecordLocation SharedLog::AppendCheckpoint(const proto::Checkpoint& checkpoint) {
@@ -103,9 +105,8 @@ void SharedLog::AppendServerRecord(const proto::HostRecord& record) {
 }
 
 void SharedLog::AppendWitnessRecord(const proto::HostRecord& record) {
-  const wal::RecordLocation location =
-      log_->Append({EncodeRecordType(RecordType::kServer), record.SerializeAsString()});
-  tail_.AddWitnessRecord(location.offset, record);
+  log_->Append({EncodeRecordType(RecordType::kServer), record.SerializeAsString()});
+  tail_.AddWitnessRecord(record);
 }
 
 void SharedLog::AppendRedundantRecords(absl::FunctionRef<void()> append_records) {

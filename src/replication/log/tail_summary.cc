@@ -8,7 +8,7 @@
 namespace nyala::replication {
 namespace {
 
-// Bounds the work of each sync.
+// Bounds the work that each sync repeats for earlier batches.
 constexpr size_t kMaxItemCount = 128;
 
 using WitnessRecords = google::protobuf::RepeatedPtrField<proto::WitnessRecord>;
@@ -94,11 +94,9 @@ void TailSummaryBuilder::Restart(wal::LogOffset offset) {
   summary_.replicas.reserve(kMaxItemCount + 1);
 }
 
-void TailSummaryBuilder::AddReplicaState(wal::LogOffset offset, TabletId tablet_id, Term term,
-                                         EntryId last_entry_id) {
+void TailSummaryBuilder::AddReplicaState(TabletId tablet_id, Term term, EntryId last_entry_id) {
   TailSummary::ReplicaState& state = summary_.replicas[tablet_id];
   state = {std::max(state.term, term.value()), std::max(state.last_entry_id, last_entry_id)};
-  RestartIfFull(offset);
 }
 
 void TailSummaryBuilder::AddCheckpoint(wal::LogOffset offset, const proto::Checkpoint& checkpoint) {
@@ -107,12 +105,12 @@ void TailSummaryBuilder::AddCheckpoint(wal::LogOffset offset, const proto::Check
   if (state != summary_.replicas.end() && checkpoint.last_index() == checkpoint.index()) {
     state->second = {checkpoint.term(), {checkpoint.index_term(), checkpoint.index()}};
   }
-  RequireRecord(offset);
+  summary_.required_offsets.push_back(offset);
 }
 
 void TailSummaryBuilder::AddDeletion(wal::LogOffset offset, TabletId tablet_id) {
   summary_.replicas.erase(tablet_id);
-  RequireRecord(offset);
+  summary_.required_offsets.push_back(offset);
 }
 
 void TailSummaryBuilder::AddServerRecord(wal::LogOffset offset, const proto::HostRecord& record) {
@@ -122,13 +120,12 @@ void TailSummaryBuilder::AddServerRecord(wal::LogOffset offset, const proto::Hos
     return;
   }
   AddRedundantRecord(record);
-  RequireRecord(offset);
+  summary_.required_offsets.push_back(offset);
 }
 
-void TailSummaryBuilder::AddWitnessRecord(wal::LogOffset offset, const proto::HostRecord& record) {
+void TailSummaryBuilder::AddWitnessRecord(const proto::HostRecord& record) {
   MergeRecords(record.announced_positions(), summary_.announced_positions);
   MergeRecords(record.witness_records(), summary_.witness_records);
-  RestartIfFull(offset);
 }
 
 void TailSummaryBuilder::AddRedundantRecord(const proto::HostRecord& record) {
@@ -136,24 +133,15 @@ void TailSummaryBuilder::AddRedundantRecord(const proto::HostRecord& record) {
   UpdateExistingRecords(record.witness_records(), summary_.witness_records);
 }
 
-std::string TailSummaryBuilder::EncodeSummary(wal::LogOffset end_offset, Timestamp clock,
-                                              size_t max_bytes) {
+wal::Annotation TailSummaryBuilder::EncodeSummary(wal::LogOffset end_offset, Timestamp clock,
+                                                  size_t max_bytes) {
   summary_.clock = clock;
-  std::string bytes = summary_.Encode();
-  if (bytes.size() <= max_bytes) return bytes;
-  Restart(end_offset);
-  return "";
-}
-
-void TailSummaryBuilder::RequireRecord(wal::LogOffset offset) {
-  summary_.required_offsets.push_back(offset);
-  RestartIfFull(offset);
-}
-
-void TailSummaryBuilder::RestartIfFull(wal::LogOffset last_offset) {
   const size_t item_count = summary_.required_offsets.size() + summary_.replicas.size() +
                             summary_.announced_positions.size() + summary_.witness_records.size();
-  if (item_count > kMaxItemCount) Restart(last_offset + 1);
+  wal::Annotation annotation{summary_.Encode()};
+  annotation.is_archived = item_count > kMaxItemCount || annotation.contents.size() > max_bytes;
+  if (annotation.is_archived) Restart(end_offset);
+  return annotation;
 }
 
 }  // namespace nyala::replication

@@ -13,7 +13,7 @@
 
 namespace nyala::replication {
 
-// What a salvage needs to know of the records from `start_offset` to the end of the log.
+// What a salvage needs to know of the records from `start_offset` to the end of a batch.
 struct TailSummary {
   // The highest values in these records. An ignored truncation only makes a replica refuse more
   // votes.
@@ -39,29 +39,27 @@ struct TailSummary {
   WitnessRecordMap witness_records;
 };
 
-// Is told of each appended record. A summary that outgrows its limit starts again, empty.
+// Is told of each appended record. A summary that has outgrown its limits is archived with the next
+// sync, and a new one continues from there.
 class TailSummaryBuilder {
  public:
   // Covers only the records from `offset` on.
   void Restart(wal::LogOffset offset);
 
   // For an entry or a hard state.
-  void AddReplicaState(wal::LogOffset offset, TabletId tablet_id, Term term, EntryId last_entry_id);
+  void AddReplicaState(TabletId tablet_id, Term term, EntryId last_entry_id);
   void AddCheckpoint(wal::LogOffset offset, const proto::Checkpoint& checkpoint);
   void AddDeletion(wal::LogOffset offset, TabletId tablet_id);
   void AddServerRecord(wal::LogOffset offset, const proto::HostRecord& record);
   // For a record that has only positions.
-  void AddWitnessRecord(wal::LogOffset offset, const proto::HostRecord& record);
+  void AddWitnessRecord(const proto::HostRecord& record);
   // For a server record that only repeats earlier ones.
   void AddRedundantRecord(const proto::HostRecord& record);
 
-  // Returns an empty string instead of one above `max_bytes`.
-  std::string EncodeSummary(wal::LogOffset end_offset, Timestamp clock, size_t max_bytes);
+  // For the batch that ends at `end_offset`. The result is archived if it exceeds `max_bytes`.
+  wal::Annotation EncodeSummary(wal::LogOffset end_offset, Timestamp clock, size_t max_bytes);
 
  private:
-  void RequireRecord(wal::LogOffset offset);
-  void RestartIfFull(wal::LogOffset last_offset);
-
   TailSummary summary_;
 };
 

@@ -92,6 +92,9 @@ std::string OverwriteRandomRange(SimulatedDisk& disk, const LogFileSizes& files,
 
 void DestroyLastSummary(SimulatedDisk& disk, SeededRandom& random) {
   DiskImage image = disk.SaveImage();
+  std::erase_if(image.files, [](const auto& entry) {
+    return entry.first.starts_with(absl::StrCat(kStateDirectory, "/log/annotations-"));
+  });
   for (auto file = image.files.rbegin(); file != image.files.rend(); ++file) {
     auto& [path, bytes] = *file;
     const auto [records, end_position, synced_position] = ReadBatches(path, bytes);

@@ -141,7 +141,8 @@ TEST(LogSalvageTest, TailSummaryCoversTheFirstRecordAfterItsStart) {
   world.RunFor(1s);
   TailSummary tail{.start_offset = log.GetAppendedOffset()};
   tail.replicas[kTabletId] = {1, {1, 2}};
-  log.SetAnnotationEncoder([bytes = tail.Encode()](size_t /*max_bytes*/) { return bytes; });
+  log.SetAnnotationEncoder(
+      [bytes = tail.Encode()](size_t /*max_bytes*/) { return wal::Annotation{bytes}; });
   const wal::RecordLocation lost = log.Append({MakeEntry(2), std::string(16 * kKiB, 'x')});
   log.RequestSync();
   world.RunFor(1s);
