@@ -146,6 +146,8 @@ class HostDelegate {
 
   // About the size of the extents that snapshots of all state machines would add.
   virtual uint64_t GetUnflushedBytes() const { return 0; }
+  // While true, the server counts as degraded: its memory for writes may never be freed.
+  virtual bool IsFlushHung() const { return false; }
 };
 
 }  // namespace nyala::replication

@@ -21,6 +21,8 @@ inline std::string DescribeDegradation(const proto::Degradation& degradation) {
       return "new connections to its advertised address fail: " + degradation.detail();
     case proto::Degradation::UNREACHABLE_FOR_CLIENTS:
       return "most of its clients reach it only through other servers";
+    case proto::Degradation::HUNG_FLUSH:
+      return "its disk has accepted no bytes of a flush for seconds";
     default:
       return "";
   }

@@ -37,6 +37,9 @@ class StorageEngine {
   // Includes the memtables that are being flushed.
   virtual uint64_t GetMemtableBytes() const = 0;
 
+  // Whether a flush has written nothing for seconds.
+  virtual bool IsFlushHung() const = 0;
+
   // While true, flushes lag behind writes, and new writes should be delayed or refused.
   virtual bool IsOverMemoryBudget() const = 0;
 

@@ -167,6 +167,7 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
     return context_.storage->IsOverTwiceMemoryBudget();
   }
   uint64_t GetUnflushedBytes() const override { return context_.storage->GetMemtableBytes(); }
+  bool IsFlushHung() const override { return context_.storage->IsFlushHung(); }
 
   // A write with a timestamp that this server issues from now on is above its floor.
   void ObserveRetryFloor() {

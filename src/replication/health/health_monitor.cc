@@ -341,8 +341,10 @@ proto::HealthReport HealthMonitor::CollectObservations(MonotonicTime now) {
   }
   // A server to which most peers look degraded is probably degraded itself.
   if (static_cast<size_t>(report.observations_size()) > peers_.size() / 2) report.Clear();
-  if (client_reachability_.AreMostClientsRelayed(now) &&
-      last_congestion_time_ < now - kCongestionWindow) {
+  if (environment_.delegate->IsFlushHung()) {
+    add_observation(server_state_.server_id(), Degradation::HUNG_FLUSH);
+  } else if (client_reachability_.AreMostClientsRelayed(now) &&
+             last_congestion_time_ < now - kCongestionWindow) {
     add_observation(server_state_.server_id(), Degradation::UNREACHABLE_FOR_CLIENTS);
   }
   return report;

@@ -8,6 +8,11 @@ namespace {
 
 // Fewer failures are not worth the transfer of the server's leaderships.
 constexpr uint32_t kMinStalledFailureCount = 3;
+constexpr Duration kProgressCheckInterval = 1s;
+// The sync of a large file on a busy disk takes seconds.
+constexpr int kMinHungCheckCount = 5;
+// A stall also moves the server's replicas.
+constexpr int kMinStalledCheckCount = 60;
 
 }  // namespace
 
@@ -22,6 +27,12 @@ FlushQueue::FlushQueue(const Runtime& runtime, std::shared_ptr<SharedResources> 
 void FlushQueue::AddTask(FlushTask task) {
   ready_tasks_.push_back(std::move(task));
   if (ready_tasks_.size() == 1) runtime_.executor.RunAfterIo([this] { StartJobs(); });
+}
+
+bool FlushQueue::IsHung() const { return idle_check_count_ >= kMinHungCheckCount; }
+
+bool FlushQueue::IsStalled() const {
+  return !stalled_store_ids_.empty() || idle_check_count_ >= kMinStalledCheckCount;
 }
 
 void FlushQueue::StartJobs() {
@@ -49,10 +60,36 @@ void FlushQueue::RunJob(std::vector<FlushTask> tasks) {
     running->start_time = clock.GetMonotonicTime();
     return running->Run();
   };
+  running_jobs_.push_back(job.get());
+  if (running_jobs_.size() == 1) ScheduleProgressCheck();
   ComputeOnWorker(runtime_.executor, WorkQueue::kFlush, run,
                   [this, job = std::move(job)](const absl::Status& status) {
+                    ForgetJob(*job);
                     status.ok() ? CompleteJob(*job) : RetryJobLater(*job, status);
                   });
+}
+
+void FlushQueue::ScheduleProgressCheck() {
+  progress_timer_.Start(runtime_.clock.GetMonotonicTime() + kProgressCheckInterval, [this] {
+    const uint64_t byte_count = running_jobs_.front()->file().appended_bytes();
+    if (std::exchange(checked_bytes_, byte_count) != byte_count) {
+      idle_check_count_ = 0;
+    } else if (++idle_check_count_ == kMinHungCheckCount) {
+      runtime_.metrics.CountEvent("storage_hung_flushes_total");
+      runtime_.logger.LogWarning("A flush has written nothing for %d s",
+                                 kMinHungCheckCount * kProgressCheckInterval / 1s);
+    }
+    ScheduleProgressCheck();
+  });
+}
+
+void FlushQueue::ForgetJob(const FlushJob& job) {
+  if (running_jobs_.front() == &job) {
+    checked_bytes_ = 0;
+    idle_check_count_ = 0;
+  }
+  std::erase(running_jobs_, &job);
+  if (running_jobs_.empty()) progress_timer_.Cancel();
 }
 
 void FlushQueue::CompleteJob(FlushJob& job) {

@@ -1,6 +1,7 @@
 // Packs the flushes of many stores into jobs, and runs each job until it succeeds.
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "absl/container/btree_set.h"
@@ -20,13 +21,18 @@ class FlushQueue {
   // The tasks of one loop iteration share jobs.
   void AddTask(FlushTask task);
 
-  // Whether a flush that is still needed has failed several times in a row.
-  bool is_stalled() const { return !stalled_store_ids_.empty(); }
+  // Whether the oldest job has written nothing for seconds.
+  bool IsHung() const;
+  // Whether that has lasted long, or a flush that is still needed has failed several times in a
+  // row.
+  bool IsStalled() const;
   bool IsStalled(uint64_t store_id) const { return stalled_store_ids_.contains(store_id); }
 
  private:
   void StartJobs();
   void RunJob(std::vector<FlushTask> tasks);
+  void ScheduleProgressCheck();
+  void ForgetJob(const FlushJob& job);
   void CompleteJob(FlushJob& job);
   void RetryJobLater(FlushJob& job, const absl::Status& cause);
 
@@ -39,6 +45,11 @@ class FlushQueue {
   absl::btree_set<uint64_t> stalled_store_ids_;
   bool is_failing_ = false;
   Timer retry_timer_;
+  std::deque<const FlushJob*> running_jobs_;  // Oldest first.
+  // Of the oldest job. Checks are counted, so that a pause of the process is no hang.
+  uint64_t checked_bytes_ = 0;
+  int idle_check_count_ = 0;
+  Timer progress_timer_{runtime_.executor};
 };
 
 }  // namespace nyala::storage

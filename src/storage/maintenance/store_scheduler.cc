@@ -319,7 +319,7 @@ void StoreScheduler::ReportPendingWrites() {
       merge_bytes = std::max(merge_bytes, merge.output_bytes);
     }
   }
-  extent_store_.SetPendingWrites({merge_bytes, flush_queue_.is_stalled()});
+  extent_store_.SetPendingWrites({merge_bytes, flush_queue_.IsStalled()});
 }
 
 double StoreScheduler::GetBacklog(uint64_t store_id) const {

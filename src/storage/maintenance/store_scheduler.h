@@ -36,6 +36,7 @@ class StoreScheduler final : public StorageEngine {
   uint64_t GetMemtableBytes() const override {
     return unflushed_bytes_ + resources_->frozen_memtable_bytes;
   }
+  bool IsFlushHung() const override { return flush_queue_.IsHung(); }
   bool IsOverMemoryBudget() const override { return GetMemtableBytes() > memtable_budget_bytes_; }
   bool IsOverMemoryReserve() const override {
     return GetMemtableBytes() > memtable_budget_bytes_ + memtable_budget_bytes_ / 4;

@@ -1,6 +1,7 @@
 // A file of segments that is being written.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string_view>
 #include <utility>
@@ -37,14 +38,14 @@ class SegmentFile {
   SegmentRef GetSegment(const PendingSegment& pending) const;
 
   const absl::Status& status() const { return status_; }
-  uint64_t appended_bytes() const { return appended_bytes_; }
+  uint64_t appended_bytes() const { return appended_bytes_; }  // May be called on any thread.
   // Returns what was appended since the last segment ended.
   uint64_t GetSegmentBytes() const { return appended_bytes_ - segment_start_; }
 
  private:
   std::unique_ptr<ExtentFileWriter> writer_;
   absl::Status status_;
-  uint64_t appended_bytes_ = 0;
+  std::atomic<uint64_t> appended_bytes_ = 0;
   uint64_t segment_start_ = 0;
   size_t extent_count_ = 0;
   std::vector<ExtentRef> extents_;

@@ -96,6 +96,11 @@ void SimulatedExecutor::SetWorkersBlocked(bool are_blocked) {
   ScheduleDeferredWork();
 }
 
+void SimulatedExecutor::SetBlockedQueue(std::optional<WorkQueue> queue) {
+  blocked_queue_ = queue;
+  ScheduleDeferredWork();
+}
+
 void SimulatedExecutor::CoalesceWakeUps(Duration interval, MonotonicTime end_time) {
   coalescing_interval_ = interval;
   coalescing_end_time_ = clock_.ConvertToSimulationTime(end_time);
@@ -182,7 +187,7 @@ void SimulatedExecutor::ScheduleWork(uint64_t work_id) {
 void SimulatedExecutor::RunWork(uint64_t work_id) {
   const auto entry = work_by_id_.find(work_id);
   if (!is_running_ || entry == work_by_id_.end()) return;
-  if (is_paused_ || are_workers_blocked_) {
+  if (is_paused_ || are_workers_blocked_ || entry->second.queue == blocked_queue_) {
     deferred_work_ids_.push_back(work_id);
     return;
   }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -56,6 +57,8 @@ class SimulatedExecutor final : public Executor {
   void SetPaused(bool is_paused);
   // While the workers are blocked, as by a hung disk, the loop runs and no work does.
   void SetWorkersBlocked(bool are_blocked);
+  // Likewise for the workers of one queue, or of none.
+  void SetBlockedQueue(std::optional<WorkQueue> queue);
   // The upper bound of the delay before a piece of work, and of the delay before its `on_done`.
   void SetMaxWorkDelay(Duration delay) { max_work_delay_ = delay; }
 
@@ -93,6 +96,7 @@ class SimulatedExecutor final : public Executor {
   bool is_inside_task_ = false;
   bool is_on_worker_ = false;
   bool are_workers_blocked_ = false;
+  std::optional<WorkQueue> blocked_queue_;
   Duration max_work_delay_ = 2ms;
   Duration task_duration_{0};
   double busy_percent_ = 0;

@@ -76,6 +76,9 @@ class SimulatedNode final : private Process, private Logger, private Random {
 
   // No work runs while the disk hangs.
   void SetDiskHanging(bool is_hanging) { executor_.SetWorkersBlocked(is_hanging); }
+  void SetFlushesHanging(bool are_hanging) {
+    executor_.SetBlockedQueue(are_hanging ? std::optional(WorkQueue::kFlush) : std::nullopt);
+  }
 
  private:
   // Aborts on a worker, where the call would race with the loop in a real process.

@@ -3,6 +3,7 @@
 
 #include "schema/schema_alteration.h"
 #include "tserver/tablet.h"
+#include "tserver/tablet_errors.h"
 #include "unit/tserver/tserver_fixture.h"
 
 namespace nyala::tserver {
@@ -94,6 +95,55 @@ TEST_F(DiskSpaceTest, ServerWhoseFlushesFailCountsAsFullUntilTheySucceed) {
   world_.RunFor(10s);
   EXPECT_EQ(GetMetric(server, "disk_is_low"), 0);
   ExpectEqualChecksums(2);
+}
+
+TEST_F(DiskSpaceTest, ServerWhoseFlushesHangGivesUpItsLeadershipsAndLaterCountsAsFull) {
+  StartCluster();
+  const int server = WaitForLeader();
+  ASSERT_TRUE(UpsertRow(1, "first"));
+  nodes_[server]->SetFlushesHanging(true);
+  GetHost(server).FindReplica(kTabletId)->RequestCheckpoint();
+  world_.RunFor(3s);
+  EXPECT_EQ(WaitForLeader(), server);
+  world_.RunFor(5s);
+  EXPECT_NE(WaitForLeader(), server);
+  for (const int observer : {0, 1, 2}) {
+    EXPECT_EQ(GetHost(observer).GetDegradation(GetHost(server).GetServerId()).reason(),
+              proto::Degradation::HUNG_FLUSH);
+  }
+  ASSERT_TRUE(UpsertRow(2, "second"));
+  EXPECT_EQ(GetMetric(server, "disk_is_full"), 0);
+  world_.RunFor(60s);
+  EXPECT_EQ(GetMetric(server, "disk_is_full"), 1);
+
+  nodes_[server]->SetFlushesHanging(false);
+  world_.RunFor(10s);
+  EXPECT_EQ(GetMetric(server, "server_is_degraded"), 0);
+  EXPECT_EQ(GetMetric(server, "disk_is_low"), 0);
+  ExpectEqualChecksums(2);
+}
+
+TEST_F(DiskSpaceTest, PauseDuringAFlushIsNoHang) {
+  StartCluster();
+  ASSERT_TRUE(UpsertRow(1, "first"));
+  world_.RunFor(1s);
+  nodes_[0]->SetFlushesHanging(true);
+  GetHost(0).FindReplica(kTabletId)->RequestCheckpoint();
+  world_.RunFor(500ms);
+  nodes_[0]->Pause();
+  world_.RunFor(20s);
+  nodes_[0]->Resume();
+  world_.RunFor(2s);
+  EXPECT_EQ(GetMetric(0, "storage_hung_flushes_total"), 0);
+  world_.RunFor(3s);
+  EXPECT_EQ(GetMetric(0, "storage_hung_flushes_total"), 1);
+}
+
+TEST_F(DiskSpaceTest, ErrorWithAPathThatIsNotUtf8CanBeParsed) {
+  const TabletError error = MakeStorageError(absl::DataLossError("cannot read /donn\xe9\x65s"));
+  TabletError parsed;
+  ASSERT_TRUE(parsed.ParseFromString(error.SerializeAsString()));
+  EXPECT_THAT(parsed.message(), HasSubstr("cannot read /donn\\xe9"));
 }
 
 TEST_F(DiskSpaceTest, ServerStartsWithoutAReserveAndResumesOnceThereIsSpace) {
