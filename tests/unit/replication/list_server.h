@@ -52,14 +52,17 @@ class ListServer final : private HostDelegate {
   const ListStateMachine* FindList(TabletId tablet_id);
 
   void SetOverMemoryLimit(bool is_over_limit) { is_over_memory_limit_ = is_over_limit; }
+  void SetSharedState(std::string state) { shared_state_ = std::move(state); }
 
  private:
+  std::string EncodeSharedState() override { return shared_state_; }
   bool IsOverMemoryLimit() const override { return is_over_memory_limit_; }
   absl::StatusOr<std::unique_ptr<StateMachine>> CreateStateMachine(Replica& replica,
                                                                    Snapshot snapshot) override;
   void OnReplicaChanged(TabletId /*tablet_id*/) override {}
 
   bool is_over_memory_limit_ = false;
+  std::string shared_state_;
   Runtime runtime_;
   std::unique_ptr<rpc::RpcServer> rpc_server_;
   std::unique_ptr<rpc::RpcClient> rpc_client_;

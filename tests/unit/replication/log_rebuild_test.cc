@@ -258,6 +258,27 @@ TEST_F(LogRebuildTest, SummaryDirectlyAfterTheDamageIsUsed) {
   EXPECT_EQ(cluster_.GetHost(1).GetServerId(), server_id_);
 }
 
+TEST_F(LogRebuildTest, LargeSharedStateDoesNotPostponeTheSummary) {
+  cluster_.GetServer(1).SetSharedState(std::string(1 * kMiB, 's'));
+  cluster_.AppendToAll(1);
+  cluster_.world().RunFor(2s);
+  const int64_t summary_bytes = cluster_.GetCounter("log_summaries_bytes_total");
+  ASSERT_GT(summary_bytes, 1 * kMiB);
+  AppendLargeCommand();
+  EXPECT_LT(cluster_.GetCounter("log_summaries_bytes_total"), summary_bytes + 16 * kKiB);
+  const auto ignore_record = [](wal::RecordLocation, std::string_view) { return absl::OkStatus(); };
+  const wal::LogOffset end_offset =
+      wal::SalvageLog(node_.disk(), kLogDirectory, ignore_record)->end_offset;
+  DestroyLargeCommand();
+  DiskImage image = node_.disk().SaveImage();
+  image.files.at(kFirstLogPath).resize(end_offset + wal::kBatchHeaderBytes);  // No tail summary.
+  node_.disk().RestoreImage(image);
+  node_.Start();
+  EXPECT_EQ(cluster_.GetCounter("log_rebuilds_total"), 1);
+  EXPECT_EQ(cluster_.GetHost(1).GetServerId(), server_id_);
+  EXPECT_TRUE(WaitForConvergence(cluster_));
+}
+
 TEST_F(LogRebuildTest, StartDoesNotConfirmTheEndOfATruncatedLog) {
   AppendLargeCommand();
   for (const size_t server : {0, 1, 2, 3, 4}) cluster_.GetNode(server).Crash(CrashKind::kKill);
