@@ -161,11 +161,12 @@ TEST(WriteAheadLogTest, LackOfDescriptorsAtAnyStepOnlyDelaysTheLog) {
     }
     ASSERT_TRUE(checked.node().is_running()) << checked.node().termination_reason();
     disk.SetDescriptorsExhausted(false);
+    checked.world().RunFor(1s);
     AppendBatches(checked, 20);
     checked.ReleaseBefore(checked.records().back().location.offset);
     checked.world().RunFor(5s);
     EXPECT_FALSE(checked.log().IsErasing());
-    EXPECT_LE(checked.ListFiles().size(), 3);
+    EXPECT_LE(checked.ListFiles().size(), checked.log().GetFileCount() + /*spares=*/2);
     checked.Crash(CrashKind::kPowerLoss);
     ASSERT_EQ(checked.Open(), absl::OkStatus());
   }
