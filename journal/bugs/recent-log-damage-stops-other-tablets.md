@@ -31,3 +31,30 @@ quarantine loses no data, and a larger summary would cost each sync a page.
 **Tests.** `LogRebuildTest.DamageAfterTheLastSummaryCostsOnlyItsReplica`, and `TailSummaryTest`, which compares 300 salvages with those of the intact
 logs: 282 needed no quarantine. In 120 simulator seeds with only lost log records, salvages used a tail summary 443 times, and no seed failed.
 The simulator's `DestroyLastSummary`, which must cause a quarantine, now destroys the tail summary too: six of its seeds rebuilt the log instead.
+
+## More than 128 active tablets
+
+A model that listed the known bugs noted that every loaded server exceeds that limit. A summary that outgrew it was discarded.
+
+| Option | Verdict |
+|---|---|
+| A larger summary after the marker | Rejected on paper. The next sync writes the pages beyond its batch too: 16 KiB for 2,000 tablets, beside a batch of perhaps 4 KiB. |
+| The full summaries as log records | Rejected on paper. Each lies directly after the records that it covers, so one damaged range takes both. Copies at a distance tolerate only ranges below that distance. |
+| The full summaries in files that are never synced | Built. The tail summary was never synced either. |
+
+A salvage applies each archived summary when its replay reaches that batch's end, as if the log ended there. Merging them first was the
+first plan, but an earlier summary would have revived a replica that a later record deletes, or overridden the position of a copy.
+
+**Test.** `TailSummaryTest.ArchiveCoversAnyNumberOfActiveTablets` destroys up to all of the records of 400 active tablets, and compares each salvage with that
+of the intact log. `DamagedArchiveHidesNoLoss` damages the archive too.
+
+**Cost.** One more unsynced write after a sync that fills the summary, of about 7 bytes for each tablet, and up to 8 MiB of disk space.
+
+**What still quarantines** is the rest of the list above, and a full disk, which archives nothing.
+
+## Large schemas
+
+A model that tested limits found that 1 MiB of schemas postponed the summary by four minutes (`limits/large_schemas_delay_log_summary`), since each
+repeated all schemas and writers' watermarks within 4 KiB/s. Their loss affects no vote: a replica without its schema is copied, and the loss of
+watermarks is detected. So a *brief* summary omits them, on its own schedule with the same limits. Summaries can thus take twice as much of the log.
+`LogRebuildTest.LargeSharedStateDoesNotPostponeTheSummary` covers it, and the script passes.
