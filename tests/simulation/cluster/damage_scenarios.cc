@@ -78,7 +78,7 @@ absl::Status DamageScenarios::FlipBitInEveryLog() {
   for (SimulatedServer* server : cluster_.servers()) {
     if (server->is_lost) continue;
     server->node.Crash(CrashKind::kKill);
-    const auto files = ListFiles(*server, "/log/");
+    const auto files = ListFiles(*server, "/log/0");  // Not the archived annotations.
     const auto& [path, size] = context_.random().ChooseElement(files);
     const uint64_t bit_index = context_.random().GenerateBelow(8 * size);
     context_.logger().LogInfo("flipping bit %d of %s on %s", bit_index, path, server->node.name());
