@@ -41,6 +41,8 @@ class ChangeCursor {
   // Opaque bytes, about 40 for each tablet with a version above the resolved timestamp.
   std::string Encode() const;
 
+  const client::CursorLog& log() const { return *log_; }  // Internal.
+
  private:
   std::shared_ptr<const client::CursorLog> log_;
 };

@@ -14,7 +14,7 @@
 **Fix.** [A new leader skips numbers](../decisions/leaders-skip-ids.md). A reported tablet with a skipped ID exposes the rollback, is never deleted,
 and is adopted by `nyala master recover` (`CatalogReconciliationTest.TabletsWithSkippedIdsAreAdoptedOrKept`).
 
-**Not fixed,** and found by a second tester: a client ignores a table version below its own. So after an undone drop of a range, its scans lack that range until
+**[Fixed later](client-keeps-undone-version.md),** and found by a second tester: a client ignores a table version below its own. So after an undone drop of a range, its scans lack that range until
 the table is altered again (`stale_client_misses_range_of_undone_drop`). Raising every version at each election would make all clients refresh all tables. The untried fix is
 in the client: a lower version that the leader master has confirmed proves a rollback.
 

@@ -20,3 +20,5 @@ old bug lost rows in the plain loss of a site, and this one needs a restore as w
 
 **Remains.** A new session, an alteration, and the drop of a range that another one replaces still need the masters. So a replicator that restarts during
 the outage, or is in the middle of such DDL at its start, waits for them.
+
+The new bug [was fixed later](stream-misses-restore.md).

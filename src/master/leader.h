@@ -59,10 +59,15 @@ struct Leader {
     policy_publisher.RunStep();
     access_service.RunStep();
     if (id_skipper.SkipIds()) {
+      // DDL and splits take turns, so that neither starves.
+      const bool do_splits_precede = decision_index != 0 && decision_index == ddl_decision_index;
+      if (do_splits_precede) split_service.RunStep();
+      const LogIndex previous_index = decision_index;
       ddl_service.RunStep();
+      if (decision_index != previous_index) ddl_decision_index = decision_index;
       operation_driver.RunStep();
       drop_confirmer.RunStep();
-      split_service.RunStep();
+      if (!do_splits_precede) split_service.RunStep();
     }
     split_driver.RunStep();
     parent_releaser.RunStep();
@@ -79,6 +84,7 @@ struct Leader {
   // Of the last DDL decision or change of a server's mode. The next one is validated only once that
   // is applied.
   LogIndex decision_index = 0;
+  LogIndex ddl_decision_index = 0;  // The last of those that `ddl_service` has made.
   RollbackDetector rollback_detector;
   IdSkipper id_skipper;
   CatalogWriter catalog_writer;

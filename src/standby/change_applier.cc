@@ -5,6 +5,7 @@
 #include <string>
 #include <utility>
 
+#include "absl/strings/str_cat.h"
 #include "base/coding.h"
 #include "client/changes/cursor_log.h"
 
@@ -52,6 +53,9 @@ absl::Status MakeReplacedRangeError() {
 
 // Earlier sessions may have written any change that the source has now.
 void ChangeApplier::Start() {
+  if (!progress_.lost_history_error().empty()) {
+    return failures_.Fail(absl::FailedPreconditionError(progress_.lost_history_error()));
+  }
   FetchSnapshotTimestamp(source_, options_.call_timeout, failures_.Then([this](Timestamp now) {
     target_ = std::max(now, progress_.source_timestamp());
     OpenStream();
@@ -71,6 +75,7 @@ void ChangeApplier::OpenStream() {
   start.set_resolved_timestamp(is_resumed_ ? progress_.resume_timestamp()
                                            : progress_.source_timestamp());
   start.set_drop_timestamp(progress_.source_timestamp());
+  *start.mutable_received_versions() = progress_.received_versions();
   const ChangeCursor cursor(client::CursorLog::AppendUpdate(nullptr, std::move(start)));
   source_.core.OpenChangeStream(
       *source_.table, {.cursor = cursor.Encode(), .timeout = options_.call_timeout},
@@ -102,10 +107,21 @@ void ChangeApplier::ReadBatch() {
     } else if (absl::IsUnavailable(batch.status())) {
       progress_.set_error(std::string(batch.status().message()));
     } else {
-      failures_.Fail(batch.status());
+      HandleStreamFailure(batch.status());
     }
     Advance();
   });
+}
+
+// A cursor has the received versions of only a few tablets, so the next stream might not fail.
+void ChangeApplier::HandleStreamFailure(const absl::Status& status) {
+  const std::optional<std::string> evidence = client::GetLostHistoryEvidence(status);
+  if (!evidence) return failures_.Fail(status);
+  progress_.set_lost_history_error(
+      absl::StrCat("the source has lost history, by a restore of its disks: ", *evidence,
+                   ". The standby keeps its last checkpoint; promote it with --source-lost, or "
+                   "create a new one"));
+  failures_.Fail(absl::FailedPreconditionError(progress_.lost_history_error()));
 }
 
 void ChangeApplier::Advance() {
@@ -252,6 +268,7 @@ void ChangeApplier::AcceptRows(ChangeBatch batch) {
     progress_.clear_error();
   }
   resolved_timestamp_ = resolved_timestamp;
+  *progress_.mutable_received_versions() = batch.cursor.log().last_update().received_versions();
   RowSlice slice = RowSlice::SelectAllRows(RowSlice::Kind::kChanges, std::move(batch.columns),
                                            std::move(batch.rows));
   if (HasEarlyRowOfNewRange(slice)) return RestartWithEarlyDrop();
@@ -365,6 +382,7 @@ void ChangeApplier::CommitCheckpoint(Timestamp standby_timestamp) {
   progress.set_standby_timestamp(standby_timestamp);
   progress.set_source_counter(progress_.source_counter());
   *progress.mutable_source_masters() = progress_.source_masters();
+  *progress.mutable_received_versions() = progress_.received_versions();
   if (!std::exchange(has_free_name_, false) && pending_drops_.empty()) {
     progress_ = std::move(progress);
     session_.ReportProgress(progress_);
@@ -409,6 +427,8 @@ void ChangeApplier::AlterStandby(std::vector<schema::KeyRange> dropped_ranges,
       failures_.Fail(status);
     } else if (progress) {
       progress->set_source_counter(progress_.source_counter());
+      progress->set_lost_history_error(progress_.lost_history_error());
+      *progress->mutable_received_versions() = progress_.received_versions();
       progress_ = *std::move(progress);
     }
     Advance();

@@ -41,6 +41,7 @@ class ChangeApplier {
   void OpenStream();
   void ReopenStreamLater();
   void ReadBatch();
+  void HandleStreamFailure(const absl::Status& status);
   void Advance();
   // For the first batch: whether the source has replaced ranges only with its last drop.
   bool CanEndRoundAtLastDrop() const;

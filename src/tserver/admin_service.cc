@@ -173,13 +173,13 @@ void HandleGetTable(const TableInfoCache& tables, const proto::GetTableRequest& 
     return call.RespondWithError(
         absl::UnimplementedError("a tablet server serves GetTable only with allow_stale"));
   }
-  const proto::TableInfo* table = tables.FindTable(request.table_id());
-  if (table == nullptr) {
+  std::optional<proto::TableInfo> table = tables.FindTable(request.table_id());
+  if (!table) {
     return call.RespondWithError(absl::NotFoundError(
         absl::StrCat("this server has no description of table ", request.table_id())));
   }
   proto::GetTableResponse response;
-  *response.mutable_table() = *table;
+  *response.mutable_table() = *std::move(table);
   call.Respond(response);
 }
 

@@ -90,7 +90,8 @@ bool TableInfoCache::InsertTable(std::string_view encoded_info) {
     return false;
   }
   const uint64_t table_id = info.table_id();
-  if (const proto::TableInfo* cached = FindTable(table_id)) {
+  if (const auto entry = tables_by_id_.find(table_id); entry != tables_by_id_.end()) {
+    const auto cached = entry->second;
     // The end of an alteration raises only the timestamp.
     if (std::pair(cached->version(), cached->timestamp()) >=
         std::pair(info.version(), info.timestamp())) {
@@ -100,13 +101,38 @@ bool TableInfoCache::InsertTable(std::string_view encoded_info) {
   }
   byte_count_ += info.ByteSizeLong();
   tables_by_id_[table_id] = tables_.insert(tables_.end(), std::move(info));
-  while (byte_count_ > kMaxBytes) RemoveTable(tables_.front().table_id());
+  EnforceSizeLimit();
   return true;
 }
 
-const proto::TableInfo* TableInfoCache::FindTable(uint64_t table_id) const {
+void TableInfoCache::EnforceSizeLimit() {
+  for (auto info = tables_.begin(); info != tables_.end() && byte_count_ > kMaxBytes; ++info) {
+    if (info->schema().empty()) continue;
+    const absl::StatusOr<schema::SchemaRef> schema = schema::Schema::Decode(info->schema());
+    if (!schema.ok()) continue;
+    byte_count_ -= info->ByteSizeLong();
+    info->set_omitted_schema_version((*schema)->version());
+    // clear_schema() would keep the memory.
+    const std::unique_ptr<std::string> bytes(info->release_schema());
+    byte_count_ += info->ByteSizeLong();
+  }
+  while (byte_count_ > kMaxBytes) RemoveTable(tables_.front().table_id());
+}
+
+std::optional<proto::TableInfo> TableInfoCache::FindTable(uint64_t table_id) const {
   const auto entry = tables_by_id_.find(table_id);
-  return entry == tables_by_id_.end() ? nullptr : &*entry->second;
+  if (entry == tables_by_id_.end()) return std::nullopt;
+  proto::TableInfo info = *entry->second;
+  if (!info.schema().empty()) return info;
+  tablets_.VisitTablets([&](Tablet& tablet) {
+    const TableMetadata& table = tablet.table();
+    if (info.schema().empty() && table.table_id().value() == table_id &&
+        table.schema()->version() == info.omitted_schema_version()) {
+      info.set_schema(table.schema()->encoded());
+    }
+  });
+  info.clear_omitted_schema_version();
+  return info.schema().empty() ? std::nullopt : std::optional(std::move(info));
 }
 
 void TableInfoCache::RemoveTable(uint64_t table_id) {

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <list>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -19,7 +20,8 @@
 
 namespace nyala::tserver {
 
-// Keeps the latest version of each table, and forgets the least recently altered tables first.
+// Keeps the latest version of each table. Above its size limit it omits the schemas, which the
+// tablets have too, and only then forgets tables. Both begin with the least recently altered one.
 // A file keeps the cache across restarts. It may be outdated or lost, which costs only
 // availability: a tablet accepts a description only if it has the same schema version.
 class TableInfoCache {
@@ -31,13 +33,14 @@ class TableInfoCache {
   // Ignores malformed bytes, and a version that is older than the cached one.
   void AddTable(const std::string& encoded_info);
 
-  // Null if the table is not cached.
-  const proto::TableInfo* FindTable(uint64_t table_id) const;
+  // Unset if the table is not cached, or no tablet has its omitted schema.
+  std::optional<proto::TableInfo> FindTable(uint64_t table_id) const;
 
  private:
   static constexpr uint64_t kMaxBytes = 16 * kMiB;
 
   bool InsertTable(std::string_view encoded_info);  // Returns whether the cache has changed.
+  void EnforceSizeLimit();
   void RemoveTable(uint64_t table_id);
   void ScheduleCleanup();
   absl::Status ReadFile();

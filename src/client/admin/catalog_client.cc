@@ -112,6 +112,13 @@ void CatalogClient::FinishOpening(const proto::TableInfo& info, const std::strin
   const absl::StatusOr<CachedTable*> table = CacheTable(info);
   if (!table.ok()) return on_done(table.status());
   const auto handle = std::make_shared<TableHandle>((*table)->shared_description(), name);
+  // The response is late, or the catalog was rolled back.
+  if (info.version() < (*table)->description()->version) {
+    return (*table)->FenceDescription(
+        0, deadline, [handle, on_done = std::move(on_done)](const absl::Status& status) mutable {
+          status.ok() ? on_done(handle) : on_done(status);
+        });
+  }
   if ((*table)->HasCurrentLocations()) return on_done(handle);
   // The table is open even if the lookups fail or outlast the deadline.
   auto finish = [handle,

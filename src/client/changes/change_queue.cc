@@ -13,6 +13,14 @@ uint64_t GetMemoryBytes(const ChangeBatch& batch) {
   return kOverheadBytes + batch.rows.buffer().size();
 }
 
+template <typename Elements>
+void RemovePartitions(const schema::KeyRange& range, Elements& elements) {
+  const auto is_in_range = [&](const auto& element) {
+    return range.Contains(schema::PartitionSchema::GetRange(element.partition_start(), "").lower);
+  };
+  elements.erase(std::remove_if(elements.begin(), elements.end(), is_in_range), elements.end());
+}
+
 }  // namespace
 
 ChangeQueue::ChangeQueue(proto::ChangeCursor start) : update_(std::move(start)) { FinishUpdate(); }
@@ -41,22 +49,32 @@ void ChangeQueue::AddDescription(TableDescriptionRef table) {
   });
   if (!drops.empty()) {
     proto::ChangeCursor cursor = MergeCursor();
-    auto& spans = *cursor.mutable_spans();
     for (const TableDescription::DroppedRange& drop : drops) {
       cursor.set_drop_timestamp(std::max(cursor.drop_timestamp(), drop.timestamp));
-      spans.erase(
-          std::remove_if(spans.begin(), spans.end(),
-                         [&](const proto::ChangeCursor::Span& span) {
-                           return drop.range.Contains(
-                               schema::PartitionSchema::GetRange(span.partition_start(), "").lower);
-                         }),
-          spans.end());
+      RemovePartitions(drop.range, *cursor.mutable_spans());
+      RemovePartitions(drop.range, *cursor.mutable_received_versions());
     }
     log_ = nullptr;
     update_ = std::move(cursor);
   }
   AddRows(no_rows_);
   batches_.back().dropped_ranges = std::move(drops);
+}
+
+// The newest version is the first that a restore undoes, but one of the restored history may follow
+// before its tablet has answered again. So the cursor also keeps the last version up to the
+// resolved timestamp, and the first after it, which will succeed that one.
+void ChangeQueue::AddReceivedVersion(const proto::ReceivedVersion& version) {
+  auto& versions = *update_.mutable_received_versions();
+  *versions.Add() = version;
+  std::ranges::stable_sort(versions, {}, &proto::ReceivedVersion::timestamp);
+  const auto resolved_count =
+      static_cast<int>(std::ranges::count_if(versions, [&](const proto::ReceivedVersion& each) {
+        return each.timestamp() <= update_.resolved_timestamp();
+      }));
+  versions.DeleteSubrange(std::min(resolved_count + 1, versions.size()),
+                          std::max(versions.size() - resolved_count - 2, 0));
+  versions.DeleteSubrange(0, std::max(resolved_count - 1, 0));
 }
 
 void ChangeQueue::AddRows(ColumnBatch rows) {

@@ -26,6 +26,9 @@ class ChangeQueue {
   // The position holds from the next batch on.
   proto::ChangeCursor::Span& AddSpanPosition() { return *update_.add_spans(); }
 
+  // Likewise.
+  void AddReceivedVersion(const proto::ReceivedVersion& version);
+
   void AddRows(ColumnBatch rows);
   void AdvanceResolvedTimestamp(Timestamp timestamp);
 

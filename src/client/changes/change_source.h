@@ -2,12 +2,18 @@
 #pragma once
 
 #include <optional>
+#include <string>
 
 #include "absl/functional/any_invocable.h"
 #include "absl/status/statusor.h"
 #include "nyala/changes.h"
 
 namespace nyala::client {
+
+// The failure of a stream whose cluster has lost changes that the stream has delivered.
+absl::Status MakeLostHistoryError(const std::string& evidence);
+// The `evidence` of such a failure. Unset for any other status.
+std::optional<std::string> GetLostHistoryEvidence(const absl::Status& status);
 
 // Used and released on the loop. Releasing it stops the stream. See ChangeStream for the results.
 class ChangeSource {

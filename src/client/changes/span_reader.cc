@@ -4,12 +4,16 @@
 #include <utility>
 
 #include "absl/strings/str_cat.h"
+#include "base/coding.h"
+#include "client/changes/change_source.h"
 
 namespace nyala::client {
 namespace {
 
 // The read of a tablet that was up to date counts as this fraction of a page, or more.
 constexpr uint64_t kMinPageDivisor = 1024;
+// Between two reads of a span with a `delete_timestamp`, which cost a pass over the memtables.
+constexpr Duration kDeleteCheckInterval = 1s;
 
 uint64_t GetMinPageBytes(const CoreOptions& options) {
   return 1 + options.scan_page_bytes / kMinPageDivisor;
@@ -40,6 +44,14 @@ bool IsWithheld(const TableDescription& table, const schema::KeyRange& range) {
     if (!schema::IntersectRanges(drop->range, range).IsEmpty()) return true;
   }
   return false;
+}
+
+// Whether `tablet` is the one that has given `version`, or an ancestor, whose split was undone. A
+// child has only a part of its parent's versions.
+bool MustHaveVersion(const Tablet& tablet, const proto::ReceivedVersion& version) {
+  return tablet.id.value() <= version.tablet_id() &&
+         tablet.bounds.partition.lower == version.partition_start() &&
+         tablet.bounds.primary_keys.Contains(version.start_key());
 }
 
 }  // namespace
@@ -195,6 +207,14 @@ bool SpanReader::BindSpan(Span& span) {
     RecordPosition(right);
   }
   span.tablet = tablet;
+  span.leadership_id = 0;
+  if (!MustHaveVersion(*tablet, span.received_version)) span.received_version.Clear();
+  for (const proto::ReceivedVersion& version : queue_.cursor_fields().received_versions()) {
+    if (version.timestamp() > span.received_version.timestamp() &&
+        MustHaveVersion(*tablet, version)) {
+      span.received_version = version;
+    }
+  }
   bound_spans_.emplace(tablet->id, &span);
   for (Server* voter : tablet->voters) watcher_.AddServer(*voter);
   SetNeedsFence(span, true);
@@ -295,6 +315,12 @@ void SpanReader::DispatchReads() {
     call.read.set_end_key(span.bounds.primary_keys.upper);
     call.read.set_fences_clock(span.needs_fence);
     call.read.set_has_other_consumers(span.has_other_consumers);
+    call.read.set_received_timestamp(span.received_version.timestamp());
+    call.read.set_leadership_id(span.leadership_id);
+    if (span.delete_timestamp > span.received_version.timestamp() &&
+        context_.scheduler().GetTime() >= span.next_delete_check_time) {
+      call.read.set_delete_timestamp(span.delete_timestamp);
+    }
     requested_bytes_ += call.byte_count;
     dispatcher_.Dispatch(span.call);
   }
@@ -315,18 +341,64 @@ void SpanReader::EndCall(Span& span) {
   if (span.is_due) due_spans_.push_back(&span);
 }
 
-void SpanReader::HandlePages(std::span<const ChangePage> pages, ColumnBatch rows) {
-  for (const auto& [call, result] : pages) {
-    if (result.recovery_timestamp() <= queue_.cursor_fields().start_timestamp()) continue;
-    return listener_.OnFailure(absl::FailedPreconditionError(absl::StrCat(
+absl::Status SpanReader::CheckHistory(const ChangePage& page) const {
+  const auto& [call, result] = page;
+  if (result.recovery_timestamp() > queue_.cursor_fields().start_timestamp()) {
+    return absl::FailedPreconditionError(absl::StrCat(
         "tablet ", call->tablet->id.value(), " was rebuilt by a forced recovery at timestamp ",
         result.recovery_timestamp(),
-        ", which may have lost changes; scan the table, and stream from the scan's timestamp")));
+        ", which may have lost changes; scan the table, and stream from the scan's timestamp"));
+  }
+  if (!result.lacks_received_version()) return absl::OkStatus();
+  return MakeLostHistoryError(absl::StrCat("tablet ", call->tablet->id.value(),
+                                           " no longer has its write of timestamp ",
+                                           call->read.received_timestamp()));
+}
+
+// The rows of `page` start at `first_row_index`. A delete may have had no effect, and then leaves
+// no version, so it counts only once a leader has checked it.
+void SpanReader::RecordReceivedVersion(Span& span, const ChangePage& page, const ColumnBatch& rows,
+                                       size_t first_row_index) {
+  if (page.result.leadership_id() == 0) return;
+  span.leadership_id = page.result.leadership_id();
+  Timestamp timestamp = 0;
+  if (page.call->read.delete_timestamp() != 0) {
+    span.next_delete_check_time = context_.scheduler().GetTime() + kDeleteCheckInterval;
+    if (page.result.is_delete_persistent()) timestamp = span.delete_timestamp;
+    span.delete_timestamp = 0;
+  }
+  const size_t end_index =
+      std::min<size_t>(first_row_index + page.result.row_count(), rows.row_count());
+  for (size_t index = first_row_index; index < end_index; ++index) {
+    const auto& columns = rows.columns();
+    const bool is_deleted = columns.back().GetCell(index).bytes[0] != 0;
+    Timestamp& maximum = is_deleted ? span.delete_timestamp : timestamp;
+    maximum = std::max(maximum, LoadFixed<Timestamp>(columns[columns.size() - 2].values.data() +
+                                                     index * sizeof(Timestamp)));
+  }
+  proto::ReceivedVersion& version = span.received_version;
+  if (timestamp <= version.timestamp()) return;
+  version.set_timestamp(timestamp);
+  version.set_tablet_id(span.tablet->id.value());
+  version.set_partition_start(span.bounds.partition.lower);
+  version.set_start_key(span.bounds.primary_keys.lower);
+  queue_.AddReceivedVersion(version);
+}
+
+void SpanReader::HandlePages(std::span<const ChangePage> pages, ColumnBatch rows) {
+  for (const ChangePage& page : pages) {
+    if (const absl::Status status = CheckHistory(page); !status.ok()) {
+      return listener_.OnFailure(status);
+    }
   }
   const uint64_t max_page_bytes = context_.options().scan_page_bytes;
   const uint64_t row_bytes = rows.buffer().size() / std::max<size_t>(rows.row_count(), 1);
-  for (const auto& [call, result] : pages) {
+  size_t first_row_index = 0;
+  for (const ChangePage& page : pages) {
+    const auto& [call, result] = page;
     Span& span = *static_cast<Call&>(*call).span;
+    RecordReceivedVersion(span, page, rows, first_row_index);
+    first_row_index += result.row_count();
     if (call->read.fences_clock()) SetNeedsFence(span, false);
     span.position = result.position();
     span.page_bytes = std::min(

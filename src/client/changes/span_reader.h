@@ -69,6 +69,11 @@ class SpanReader {
     bool is_due = false;      // It is to be read, after `call` if it has one.
     bool needs_fence = false;
     bool had_rows = false;  // In this round.
+    // See ReadChangesRequest. `tablet` must have the version, unless its timestamp is 0.
+    proto::ReceivedVersion received_version;
+    uint64_t leadership_id = 0;
+    Timestamp delete_timestamp = 0;  // Of the last deletes, until a leader has checked them.
+    MonotonicTime next_delete_check_time;
   };
 
   void RemoveSpans(const TableDescription& description);
@@ -85,6 +90,9 @@ class SpanReader {
   void EndCall(Span& span);
   void HandleChangedTablets(const proto::WatchTableResponse& response);
   void HandlePages(std::span<const ChangePage> pages, ColumnBatch rows);
+  absl::Status CheckHistory(const ChangePage& page) const;
+  void RecordReceivedVersion(Span& span, const ChangePage& page, const ColumnBatch& rows,
+                             size_t first_row_index);
   void HandleFailure(Span& span, const CallFailure& failure);
   void CheckRound();
 

@@ -69,6 +69,21 @@ absl::Status CheckPresumedDrops(const TableDescription& table, const proto::Chan
   return absl::OkStatus();
 }
 
+// A range that has given a version is listed, or its drop is.
+absl::Status CheckReceivedRanges(const TableDescription& table, const proto::ChangeCursor& cursor) {
+  for (const proto::ReceivedVersion& version : cursor.received_versions()) {
+    const std::string key = schema::PartitionSchema::GetRange(version.partition_start(), "").lower;
+    const auto has_key = [&](const schema::KeyRange& range) { return range.Contains(key); };
+    if (std::ranges::none_of(table.ranges, has_key) &&
+        std::ranges::none_of(table.dropped_ranges, has_key,
+                             &TableDescription::DroppedRange::range)) {
+      return MakeLostHistoryError(
+          absl::StrCat("the catalog no longer has the range of tablet ", version.tablet_id()));
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status CheckDescription(const TableDescription& table, const proto::ChangeCursor& cursor) {
   for (const char* name : {schema::kChangeTimestampColumnName, schema::kChangeDeletionColumnName}) {
     if (!table.schema->FindColumnByName(name)) continue;
@@ -82,7 +97,7 @@ absl::Status CheckDescription(const TableDescription& table, const proto::Change
       table.dropped_ranges.front().timestamp > cursor.drop_timestamp()) {
     min_timestamp = std::max(min_timestamp, table.dropped_ranges.front().timestamp);
   }
-  if (cursor.resolved_timestamp() >= min_timestamp) return absl::OkStatus();
+  if (cursor.resolved_timestamp() >= min_timestamp) return CheckReceivedRanges(table, cursor);
   return absl::OutOfRangeError(
       absl::StrCat("the change stream is at timestamp ", cursor.resolved_timestamp(),
                    ", and the catalog has no history of the table before timestamp ", min_timestamp,
@@ -161,6 +176,12 @@ class TableChanges final : public ChangeSource, private SpanReader::Listener {
   bool AdoptDescription() {
     if (!failure_.ok()) return false;
     if (description_ == table_.description()) return true;
+    if (description_ && table_.description()->version < description_->version) {
+      OnFailure(MakeLostHistoryError(absl::StrCat("the catalog no longer has version ",
+                                                  description_->version, " of table '",
+                                                  description_->name, "'")));
+      return false;
+    }
     if (description_ && HasProvisionalDrop(*table_.description())) return false;
     if (absl::Status status = CheckDescription(*table_.description(), queue_.cursor_fields());
         !status.ok()) {

@@ -79,15 +79,17 @@ CachedTable::CachedTable(CoreContext& context, MasterClient& masters, ServerDire
       description_(std::move(description)),
       bucket_layout_(description_->bucket_layout) {}
 
+void CachedTable::SetDescription(const TableDescription& description) {
+  auto successor = std::make_shared<TableDescription>(description);
+  successor->first_added_column_id = description_->first_added_column_id != 0
+                                         ? description_->first_added_column_id
+                                         : description_->schema->next_column_id();
+  description_ = std::move(successor);
+  shared_description_->SetValue(description_);
+}
+
 void CachedTable::UpdateDescription(TableDescriptionRef description) {
-  if (GetRecency(*description) > GetRecency(*description_)) {
-    auto successor = std::make_shared<TableDescription>(*description);
-    successor->first_added_column_id = description_->first_added_column_id != 0
-                                           ? description_->first_added_column_id
-                                           : description_->schema->next_column_id();
-    description_ = std::move(successor);
-    shared_description_->SetValue(description_);
-  }
+  if (GetRecency(*description) > GetRecency(*description_)) SetDescription(*description);
   ScheduleRollingRefresh();
   if (!std::exchange(is_split_check_scheduled_, true)) {
     TaskScheduler& scheduler = context_.scheduler();
@@ -203,11 +205,31 @@ void CachedTable::FenceDescription(Timestamp fence_timestamp, MonotonicTime dead
   context_.runtime().metrics.CountEvent("table_refreshes_total");
   masters_.Call<proto::GetTableResponse>(
       proto::METHOD_GET_TABLE, std::move(request), deadline,
-      [this, on_done = std::move(on_done)](
-          const absl::StatusOr<proto::GetTableResponse>& response) mutable {
-        on_done(RecordMasterStatus(response.ok() ? AcceptTableInfo(response->table())
-                                                 : response.status()));
+      [this, known_version = GetKnownVersion(), rollback_count = rollback_count_,
+       on_done =
+           std::move(on_done)](const absl::StatusOr<proto::GetTableResponse>& response) mutable {
+        if (!response.ok()) return on_done(RecordMasterStatus(response.status()));
+        const proto::TableInfo& info = response->table();
+        const bool is_rolled_back =
+            info.version() < known_version && rollback_count == rollback_count_;
+        on_done(RecordMasterStatus(is_rolled_back ? AcceptRollback(info) : AcceptTableInfo(info)));
       });
+}
+
+// The cached tablets may not exist, and those that count as dropped may be back.
+absl::Status CachedTable::AcceptRollback(const proto::TableInfo& info) {
+  NYALA_ASSIGN_OR_RETURN(const TableDescriptionRef description, DecodeTableInfo(info));
+  context_.runtime().logger.LogWarning(
+      "Table '%s' has returned from version %d to %d, because the catalog was rolled back",
+      info.name(), GetKnownVersion(), info.version());
+  ++rollback_count_;
+  ++generation_;
+  RemoveRanges({}, [](const RangeLocations&) { return true; });
+  location_version_ = 0;
+  bucket_layout_ = description->bucket_layout;
+  SetDescription(*description);
+  ScheduleRollingRefresh();
+  return absl::OkStatus();
 }
 
 absl::Status CachedTable::AcceptTableInfo(const proto::TableInfo& info) {
@@ -585,6 +607,10 @@ absl::StatusOr<LookupCoverage> CachedTable::MergeLocations(
                                         : response.first_certain_tablet_id();
   LookupCoverage coverage{.partition_keys = {.lower = std::string(start_key)},
                           .range_keys = range_keys};
+  // The response may just be late, so only a later request can prove a rollback.
+  if (response.is_confirmed() && response.table_version() < GetKnownVersion()) {
+    RefreshDescription([](const absl::Status& /*status*/) {});
+  }
   if (response.table_version() < location_version_) return coverage;
   NYALA_ASSIGN_OR_RETURN(const auto locations, rpc::DecodeLocations(response));
   coverage.is_confirmed = response.is_confirmed();

@@ -1,6 +1,7 @@
 // One table's cached description and tablet locations.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
@@ -54,7 +55,8 @@ class CachedTable {
   // ahead of need from then on, for as long as the table has a handle.
   void UpdateDescription(TableDescriptionRef description);
 
-  // Reads the description from the confirmed leader, in a request that starts after this call.
+  // Reads the description from the confirmed leader, in a request that starts after this call. If
+  // that is older than what the cache had before, the catalog was rolled back, and it replaces all.
   void RefreshDescription(StatusCallback on_done);
 
   // Likewise, in a request of its own. See GetTableRequest::fence_timestamp.
@@ -157,6 +159,9 @@ class CachedTable {
                             const proto::GetLocationsResponse& response);
   std::vector<RangeLocationsRef> AddListedRanges(const proto::GetLocationsResponse& response);
   void UpdateBucketLayout(const proto::GetLocationsResponse& response);
+  void SetDescription(const TableDescription& description);
+  uint64_t GetKnownVersion() const { return std::max(description_->version, location_version_); }
+  absl::Status AcceptRollback(const proto::TableInfo& info);
   void StartRefresh();
   absl::Status AcceptTableInfo(const proto::TableInfo& info);
   proto::GetTableRequest MakeStaleRequest() const;
@@ -192,7 +197,8 @@ class CachedTable {
   uint64_t location_version_ = 0;  // The highest table version in any lookup.
   schema::BucketLayout bucket_layout_;
   uint64_t generation_ = 0;
-  bool fits_one_page_ = true;  // The ranges of one lookup, unless a lookup has shown otherwise.
+  uint64_t rollback_count_ = 0;  // Versions are comparable only while it stays the same.
+  bool fits_one_page_ = true;    // The ranges of one lookup, unless a lookup has shown otherwise.
 
   std::vector<StatusCallback> refresh_waiters_;
   bool is_refreshing_ = false;

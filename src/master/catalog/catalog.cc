@@ -103,6 +103,25 @@ void ExtendSuspendedOperation(Table& table) {
   suspended.set_first_new_tablet_id(UINT64_MAX);
 }
 
+// Removes the ranges that `table.operation` drops from the target of the suspended operation.
+void ShrinkSuspendedOperation(Table& table) {
+  absl::flat_hash_set<uint64_t> dropped_first_ids;
+  for (const int range_index : ListDroppedRanges(table)) {
+    dropped_first_ids.insert(table.GetRangeRoots(range_index).front().value());
+  }
+  Operation& suspended = *table.suspended_operation;
+  const Operation previous = suspended;
+  suspended.mutable_target()->clear_ranges();
+  suspended.clear_tablet_ids();
+  const TabletLayout layout(previous.target());
+  for (int index = 0; index < previous.target().ranges_size(); ++index) {
+    const auto tablet_ids = layout.GetRangeTablets(previous.tablet_ids(), index);
+    if (dropped_first_ids.contains(tablet_ids.front())) continue;
+    *suspended.mutable_target()->add_ranges() = previous.target().ranges(index);
+    suspended.mutable_tablet_ids()->Add(tablet_ids.begin(), tablet_ids.end());
+  }
+}
+
 }  // namespace
 
 bool Table::IsVisible() const {
@@ -151,9 +170,12 @@ std::vector<TabletId> Table::ListDroppedTablets() const {
 }
 
 std::vector<TabletId> Table::ListKeptTablets() const {
+  // A recovery may have changed the schema since the new tablets were created.
+  const bool has_recovery =
+      operation->stage() == Operation::ALTERING && operation->attempt_number() != 0;
   std::vector<TabletId> kept_ids;
   for (const uint64_t tablet_id : operation->tablet_ids()) {
-    if (tablet_id != 0 && tablet_id < operation->first_new_tablet_id()) {
+    if (tablet_id != 0 && (has_recovery || tablet_id < operation->first_new_tablet_id())) {
       kept_ids.emplace_back(tablet_id);
     }
   }
@@ -364,6 +386,7 @@ void Catalog::AdvanceOperation(const proto::CatalogCommand::AdvanceOperation& co
       operation.first_new_tablet_id() < next_tablet_id_) {
     observer_->OnTabletsCreated(TabletId(operation.first_new_tablet_id()));
   }
+  if (command.ends_only_creation()) return operation.set_first_new_tablet_id(next_tablet_id_);
 
   if (operation.stage() == Operation::CREATING && !ListDroppedRanges(*table).empty()) {
     operation.set_stage(Operation::SEALING);
@@ -387,7 +410,7 @@ void Catalog::AdvanceOperation(const proto::CatalogCommand::AdvanceOperation& co
   if (table->suspended_operation) {
     ExtendSuspendedOperation(*table);
   } else {
-    CompleteNameHistory(timestamp, table->info);
+    CompleteNameHistory(timestamp, feature_level_, table->info);
   }
   FinishOperation(TableId(command.table_id()));
 }
@@ -490,6 +513,7 @@ void Catalog::PublishTarget(Table& table, Timestamp timestamp, bool is_drop_prov
     }
     MergeExpiredDroppedRanges(info);
   }
+  if (table.suspended_operation) ShrinkSuspendedOperation(table);
   for (const TabletId tablet_id : table.ListDroppedTablets()) {
     table.operation->add_sealed_tablet_ids(tablet_id.value());
     table.children.RemoveChild(tablet_id);
@@ -593,7 +617,15 @@ void Catalog::RepeatTabletChanges(const proto::Losses& losses) {
     // The operation also voids any alteration that was planned before this command.
     RepeatTabletChanges(table);
     if (!table.info.has_standby()) continue;
-    for (proto::TableInfo* info : {&table.info, table.operation->mutable_target()}) {
+    proto::TableInfo& target = *table.operation->mutable_target();
+    if (!table.info.standby().is_damaged()) {
+      RaiseSchemaVersions(first_unused_schema_number_, table.info, target);
+      if (table.info.min_scan_timestamp() == 0) {
+        table.info.set_min_scan_timestamp(table.info.timestamp());
+      }
+      table.info.set_version(ComputeNextVersion(table));
+    }
+    for (proto::TableInfo* info : {&table.info, &target}) {
       MarkStandbyDamaged("nyala cluster recover", *info);
     }
   }

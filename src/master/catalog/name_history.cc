@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "absl/container/flat_hash_set.h"
 #include "base/check.h"
 #include "schema/pending_timestamp.h"
 #include "schema/schema_alteration.h"
@@ -12,6 +13,7 @@ namespace {
 using Names = google::protobuf::RepeatedPtrField<std::string>;
 
 constexpr int kMaxFormerColumnNameCount = 2 * schema::kMaxColumnCount;
+constexpr schema::ColumnId kUnknownColumnId = UINT32_MAX;
 // Retention counts by the wall clock, which an alteration's timestamp can exceed.
 constexpr uint64_t kRetentionMarginMs = 60'000;
 
@@ -29,16 +31,59 @@ Timestamp ComputeNameHorizon(const Catalog& catalog) {
       std::max(catalog.recovery_timestamp(), catalog.dropped_names().horizon_timestamp());
   for (const auto& [table_id, table] : catalog.tables()) {
     const bool has_unrecorded_names =
-        table.info.version() > 1 && table.info.min_scan_timestamp() == 0;
+        table.IsVisible() && table.info.version() > 1 && table.info.min_scan_timestamp() == 0;
     if (has_unrecorded_names) horizon = std::max<Timestamp>(horizon, table.info.timestamp());
   }
   return horizon;
+}
+
+// A scan needs only the last use of a name by another column than the one that has it now.
+void RemoveExcessColumnNames(proto::TableInfo& info) {
+  auto& former_names = *info.mutable_former_column_names();
+  int excess_count = former_names.size() - kMaxFormerColumnNameCount;
+  if (excess_count <= 0) return;
+  const schema::SchemaRef schema = *schema::Schema::Decode(info.schema());
+  std::vector<bool> is_needed(former_names.size());
+  absl::flat_hash_set<size_t> column_indexes;
+  for (int index = former_names.size() - 1; index >= 0; --index) {
+    const auto column_index = schema->FindColumnByName(former_names[index].name());
+    is_needed[index] = column_index &&
+                       schema->column(*column_index).id != former_names[index].column_id() &&
+                       column_indexes.insert(*column_index).second;
+  }
+  int kept_count = 0;
+  for (int index = 0; index < former_names.size(); ++index) {
+    if (is_needed[index] || excess_count-- <= 0) {
+      former_names.SwapElements(kept_count++, index);
+    } else {
+      info.set_column_name_horizon(
+          std::max(info.column_name_horizon(), former_names[index].end_timestamp()));
+    }
+  }
+  former_names.DeleteSubrange(kept_count, former_names.size() - kept_count);
+}
+
+// Up to the horizon, any name that a column takes may have been another column's.
+void RecordUnknownColumnNames(const schema::Schema& old_schema, const schema::Schema& new_schema,
+                              proto::TableInfo& target) {
+  if (target.column_name_horizon() <= target.min_scan_timestamp()) return;
+  for (const schema::Column& column : new_schema.columns()) {
+    const std::optional<size_t> index = old_schema.FindColumnById(column.id);
+    if (index && old_schema.column(*index).name == column.name) continue;
+    proto::TableInfo::FormerColumnName& former = *target.add_former_column_names();
+    former.set_name(column.name);
+    former.set_column_id(kUnknownColumnId);
+    former.set_end_timestamp(target.column_name_horizon());
+  }
+  std::ranges::stable_sort(*target.mutable_former_column_names(), {},
+                           &proto::TableInfo::FormerColumnName::end_timestamp);
 }
 
 }  // namespace
 
 void RecordFormerColumnNames(const schema::Schema& old_schema, const schema::Schema& new_schema,
                              proto::TableInfo& target) {
+  RecordUnknownColumnNames(old_schema, new_schema, target);
   for (const schema::Column& column : old_schema.columns()) {
     const std::optional<size_t> index = new_schema.FindColumnById(column.id);
     if (index && new_schema.column(*index).name == column.name) continue;
@@ -77,7 +122,7 @@ absl::Status ReassignAlias(const Catalog& catalog, const std::string& name,
   return absl::OkStatus();
 }
 
-void CompleteNameHistory(Timestamp timestamp, proto::TableInfo& info) {
+void CompleteNameHistory(Timestamp timestamp, FeatureLevel feature_level, proto::TableInfo& info) {
   auto& former_names = *info.mutable_former_column_names();
   // A client observes `info.timestamp`, so that no new scan of it precedes the end of a name.
   if (info.name_timestamp() == schema::kPendingTimestamp ||
@@ -90,13 +135,23 @@ void CompleteNameHistory(Timestamp timestamp, proto::TableInfo& info) {
   for (proto::TableInfo::FormerColumnName& former : former_names) {
     former.set_end_timestamp(std::min<Timestamp>(former.end_timestamp(), timestamp));
     const uint64_t age_ms = (timestamp - former.end_timestamp()) / 1'000'000;
-    if (former_names.size() - expired_count > kMaxFormerColumnNameCount ||
+    if ((feature_level < kRelease06FeatureLevel &&
+         former_names.size() - expired_count > kMaxFormerColumnNameCount) ||
         age_ms - std::min(age_ms, kRetentionMarginMs) > info.history_retention_ms()) {
       info.set_min_scan_timestamp(std::max(info.min_scan_timestamp(), former.end_timestamp()));
       ++expired_count;
     }
   }
   former_names.DeleteSubrange(0, expired_count);
+  RemoveExcessColumnNames(info);
+}
+
+bool IsAliasOfOtherTable(const Catalog& catalog, const std::string& name,
+                         const proto::TableInfo& info) {
+  return std::ranges::any_of(catalog.tables(), [&](const auto& entry) {
+    return entry.first.value() != info.table_id() &&
+           ContainsName(entry.second.info.aliases(), name);
+  });
 }
 
 absl::StatusOr<std::optional<proto::CatalogCommand::BeginOperation>> PlanAliasReassignment(

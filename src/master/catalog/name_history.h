@@ -22,7 +22,10 @@ absl::Status ReassignAlias(const Catalog& catalog, const std::string& name,
                            proto::TableInfo& target);
 
 // Replaces each kPendingTimestamp, and forgets the column names that no scan needs.
-void CompleteNameHistory(Timestamp timestamp, proto::TableInfo& info);
+void CompleteNameHistory(Timestamp timestamp, FeatureLevel feature_level, proto::TableInfo& info);
+
+bool IsAliasOfOtherTable(const Catalog& catalog, const std::string& name,
+                         const proto::TableInfo& info);
 
 // If the name of `target` is an alias of another table, returns the operation that must finish
 // first. It raises that table's schema version, so that its writers learn of the reassignment.

@@ -14,4 +14,9 @@ void ExcludeFirstCopy(const proto::StandbyProgress& progress, proto::TableInfo& 
 // Does nothing unless `info` is a standby. `command` names the recovery in the table's error.
 void MarkStandbyDamaged(std::string_view command, proto::TableInfo& info);
 
+// Gives a damaged standby, and the `target` of its operation, new schema versions from
+// `first_unused_number` on. The tablets then refuse the clients that know of no damage.
+void RaiseSchemaVersions(uint32_t first_unused_number, proto::TableInfo& info,
+                         proto::TableInfo& target);
+
 }  // namespace nyala::master

@@ -49,6 +49,10 @@ void DdlService::AddCall(DdlRequest request, rpc::ServerCallPtr call) {
 
 void DdlService::RunStep() {
   const MonotonicTime now = context_.runtime.clock.GetMonotonicTime();
+  // Calls and rolling ranges take turns, so that neither starves.
+  if (decision_index_ <= context_.applied_index && decision_index_ != rolling_decision_index_) {
+    RollRanges();
+  }
   waiting_calls_.remove_if([&](WaitingCall& waiting) {
     if (const auto* record = context_.catalog.FindFinishedRequest(waiting.request_id)) {
       if (!waiting.policy_version)
@@ -79,7 +83,7 @@ DdlEnvironment DdlService::GetEnvironment() const {
 
 void DdlService::RollRanges() {
   if (auto command = range_roller_.PlanNextCommand(GetEnvironment())) {
-    decision_index_ = context_.ProposeCommand(*std::move(command));
+    rolling_decision_index_ = decision_index_ = context_.ProposeCommand(*std::move(command));
   }
 }
 

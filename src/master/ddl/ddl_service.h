@@ -56,6 +56,7 @@ class DdlService {
   RangeRoller range_roller_;
   std::list<WaitingCall> waiting_calls_;
   LogIndex& decision_index_;
+  LogIndex rolling_decision_index_ = 0;  // The last decision that `range_roller_` has made.
   uint64_t started_epoch_check_ = 0;
   uint64_t passed_epoch_check_ = 0;
   Duration epoch_check_retry_time_{};

@@ -193,11 +193,7 @@ absl::Status CheckHistoryRetention(uint64_t retention_ms) {
 // finished.
 OperationPlan ReassignAliasFirst(const Catalog& catalog, BeginOperation command) {
   NYALA_ASSIGN_OR_RETURN(auto reassignment, PlanAliasReassignment(catalog, command.target()));
-  // See Table::IsOperationSuspendable().
-  const Table* table = catalog.FindVisibleTable(TableId(command.target().table_id()));
-  const bool would_stop_rolling = table != nullptr && table->info.has_rolling_ranges() &&
-                                  std::ranges::count(command.source_range_indexes(), -1) != 0;
-  if (catalog.feature_level() >= kFencingFeatureLevel && !would_stop_rolling) return command;
+  if (catalog.feature_level() >= kFencingFeatureLevel) return command;
   return std::move(reassignment).value_or(std::move(command));
 }
 
@@ -254,9 +250,13 @@ OperationPlan PlanAlteration(const DdlEnvironment& environment, const Table& tab
   if (request.stops_rolling()) target.clear_rolling_ranges();
   if (request.has_rolling_ranges()) *target.mutable_rolling_ranges() = request.rolling_ranges();
   StartExpiryClock(environment, table.info, command);
-  // A promotion does not wait for enough servers. Its due ranges are then added later.
+  // A promotion does not wait for enough servers. Its due ranges are then added later. So are those
+  // of a rename that may wait for another table, since RangeRoller could not add them meanwhile.
+  const bool may_wait_for_name =
+      is_renamed && table.info.has_rolling_ranges() &&
+      IsAliasOfOtherTable(environment.catalog, request.new_name(), target);
   const bool adds_due_ranges =
-      request.has_rolling_ranges() &&
+      request.has_rolling_ranges() && !may_wait_for_name &&
       (!request.has_standby_change() ||
        CheckServerCount(environment.view, environment.options, target).ok());
   NYALA_RETURN_IF_ERROR(PlanRanges(environment, partition_schema.bucket_count(), kept,
@@ -332,6 +332,31 @@ OperationPlan PlanSuspendingAddition(const DdlEnvironment& environment, const Ta
     if (next == planned.end() || IsBelow(range, *next)) *request.add_add_ranges() = range;
   }
   if (request.add_ranges().empty()) return MakeBusyError();
+  NYALA_ASSIGN_OR_RETURN(BeginOperation command, PlanAlteration(environment, table, request));
+  command.set_suspends_operation(true);
+  return command;
+}
+
+OperationPlan PlanSuspendingDrop(const DdlEnvironment& environment, const Table& table,
+                                 const Ranges& ranges) {
+  const proto::TableOperation& operation = *table.operation;
+  const proto::TableInfo& target = operation.target();
+  if (environment.catalog.feature_level() < kRelease06FeatureLevel ||
+      target.rolling_ranges().retention_ms() != table.info.rolling_ranges().retention_ms()) {
+    return MakeBusyError();
+  }
+  const absl::btree_set<uint64_t> kept_ids(operation.tablet_ids().begin(),
+                                           operation.tablet_ids().end());
+  proto::AlterTableRequest request;
+  for (const proto::KeyRange& range : ranges) {
+    const auto index =
+        std::ranges::lower_bound(table.info.ranges(), range.lower(), {}, &proto::KeyRange::lower) -
+        table.info.ranges().begin();
+    if (kept_ids.contains(table.GetRangeRoots(static_cast<int>(index)).front().value())) {
+      *request.add_drop_ranges() = range;
+    }
+  }
+  if (request.drop_ranges().empty()) return MakeBusyError();
   NYALA_ASSIGN_OR_RETURN(BeginOperation command, PlanAlteration(environment, table, request));
   command.set_suspends_operation(true);
   return command;

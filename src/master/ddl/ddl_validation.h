@@ -35,6 +35,11 @@ OperationPlan PlanOperation(const DdlEnvironment& environment,
 OperationPlan PlanSuspendingAddition(const DdlEnvironment& environment, const Table& table,
                                      const Ranges& ranges);
 
+// Likewise drops those of `ranges`, which the table has, that its operation keeps. Unavailable if
+// the operation changes the retention.
+OperationPlan PlanSuspendingDrop(const DdlEnvironment& environment, const Table& table,
+                                 const Ranges& ranges);
+
 // Whether the limits allow `split_count` more splits of `table`, whose keys take `key_bytes`.
 absl::Status CheckSplitCapacity(const DdlEnvironment& environment, const Table& table,
                                 uint64_t split_count, uint64_t key_bytes);

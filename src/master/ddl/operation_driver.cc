@@ -9,7 +9,8 @@
 
 namespace nyala::master {
 
-OperationDriver::OperationDriver(MasterContext& context) : context_(context) {
+OperationDriver::OperationDriver(MasterContext& context)
+    : context_(context), description_publisher_(context) {
   for (const TableId table_id : context.catalog.changing_table_ids()) {
     due_times_[{table_id, context.catalog.GetTable(table_id).GetOldestOperation().request_id()}] =
         {};
@@ -33,38 +34,9 @@ std::vector<std::string> OperationDriver::DescribeDelayedOperations() const {
   return lines;
 }
 
-// The ALTERING stage reaches only leaders, and its description has pending timestamps. Clients need
-// the final one from a tablet server only while no master answers, so this is sent once.
-void OperationDriver::SendFinalDescriptions() {
-  std::erase_if(altered_table_ids_, [&](TableId table_id) {
-    const Table* table = context_.catalog.FindVisibleTable(table_id);
-    if (table == nullptr) return true;
-    if (table->operation &&
-        table->GetOldestOperation().stage() == proto::TableOperation::ALTERING) {
-      return false;
-    }
-    std::set<ServerId> server_ids;
-    for (const TabletId tablet_id : table->tablet_ids) {
-      for (const Member& member :
-           context_.catalog.tablets().Find(tablet_id)->configuration.members) {
-        server_ids.insert(member.id.server_id);
-      }
-    }
-    proto::AlterTabletsRequest request;
-    request.set_seal(true);  // Of no tablets.
-    request.set_table_info(table->info.SerializeAsString());
-    for (const ServerId server_id : server_ids) {
-      if (!context_.view.IsServerLive(server_id)) continue;
-      context_.CallTabletServer<proto::AlterTabletsResponse>(server_id, proto::METHOD_ALTER_TABLETS,
-                                                             request, [](const auto& /*reply*/) {});
-    }
-    return true;
-  });
-}
-
 void OperationDriver::RunStep() {
   const Catalog& catalog = context_.catalog;
-  SendFinalDescriptions();
+  description_publisher_.RunStep();
   std::erase_if(due_times_, [&](const auto& entry) {
     const auto& [table_id, request_id] = entry.first;
     return !catalog.changing_table_ids().contains(table_id) ||
@@ -115,7 +87,14 @@ void OperationDriver::RunStep() {
     command.mutable_advance_operation()->set_attempt_number(running.attempt_number);
     if (running.task) running.task->AddOutcome(*command.mutable_advance_operation());
     if (running.stage != proto::TableOperation::SEALING) running.task.reset();
-    if (!command.advance_operation().has_refusal() && !ReassignAlias(table, running)) continue;
+    if (!command.advance_operation().has_refusal() && !ReassignAlias(table, running)) {
+      // The wait for the name must not keep additions of rolling ranges from suspending it.
+      if (!table.info.has_rolling_ranges() || table.IsOperationSuspendable() ||
+          catalog.feature_level() < kRelease06FeatureLevel) {
+        continue;
+      }
+      command.mutable_advance_operation()->set_ends_only_creation(true);
+    }
     running.has_proposed = true;
     running.advance_index = context_.ProposeCommand(std::move(command));
   }
@@ -154,7 +133,7 @@ std::unique_ptr<StageTask> OperationDriver::CreateTask(const Table& table) {
     if (table.operation->is_drop()) return sealer;
     return std::make_unique<RangeSealer>(context_, std::move(sealer));
   }
-  altered_table_ids_.emplace(table.info.table_id());
+  description_publisher_.AddTable(TableId(table.info.table_id()));
   change.set_schema(table.info.schema());
   change.set_history_retention_ms(table.info.history_retention_ms());
   change.set_table_info(table.info.SerializeAsString());

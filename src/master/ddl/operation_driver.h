@@ -3,10 +3,10 @@
 
 #include <map>
 #include <memory>
-#include <set>
 #include <string>
 #include <vector>
 
+#include "master/ddl/description_publisher.h"
 #include "master/master_context.h"
 
 namespace nyala::master {
@@ -43,7 +43,6 @@ class OperationDriver {
     LogIndex reassignment_index = 0;
   };
 
-  void SendFinalDescriptions();
   std::unique_ptr<StageTask> CreateTask(const Table& table);
   // Returns whether no other table has the name of the operation's target as an alias any more.
   bool ReassignAlias(const Table& table, RunningStage& running);
@@ -53,7 +52,7 @@ class OperationDriver {
   std::map<std::pair<TableId, bool>, RunningStage> stages_;
   // By table and request ID, the running time from which an operation counts as delayed.
   std::map<std::pair<TableId, uint64_t>, Duration> due_times_;
-  std::set<TableId> altered_table_ids_;  // Their servers lack the description after the alteration.
+  DescriptionPublisher description_publisher_;
 };
 
 }  // namespace nyala::master

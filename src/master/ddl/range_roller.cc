@@ -12,6 +12,7 @@ namespace nyala::master {
 namespace {
 
 constexpr Duration kCheckInterval = 500ms;
+constexpr Duration kMinSuspensionLead = 5s;
 
 bool HasRetention(const Table* table) {
   return table != nullptr && table->info.rolling_ranges().retention_ms() != 0;
@@ -43,6 +44,18 @@ bool ShouldSuspendOperation(const DdlEnvironment& environment, const Table& tabl
     default:
       return HasBlockingTablet(environment, table.ListKeptTablets());
   }
+}
+
+// No addition can suspend the drop in turn, and a RangeSealer may wait for a second. So the drop
+// needs future ranges that last longer, and an operation that may wait without a limit.
+bool ShouldSuspendForExpiry(const DdlEnvironment& environment, const Table& table) {
+  const proto::RollingRanges& policy = table.info.rolling_ranges();
+  if (std::chrono::milliseconds(policy.interval_ms() * policy.ahead_count()) < kMinSuspensionLead ||
+      !ShouldSuspendOperation(environment, table)) {
+    return false;
+  }
+  return table.operation->stage() != proto::TableOperation::SEALING ||
+         HasBlockingTablet(environment, table.ListDroppedTablets());
 }
 
 // The count that the range with `current_key`, or the one before it, has needed. It is 0 if the
@@ -84,8 +97,12 @@ OperationPlan PlanAddition(const DdlEnvironment& environment, const Table& table
 
 std::optional<proto::CatalogCommand> RangeRoller::PlanNextCommand(
     const DdlEnvironment& environment) {
-  if (environment.view.running_time() < next_check_time_) return std::nullopt;
   const Catalog& catalog = environment.catalog;
+  const auto is_idle = [&](TableId table_id) {
+    return !catalog.changing_table_ids().contains(table_id);
+  };
+  if (std::erase_if(busy_table_ids_, is_idle) != 0) next_check_time_ = {};
+  if (environment.view.running_time() < next_check_time_) return std::nullopt;
   std::erase_if(problems_, [&](const auto& entry) {
     const Table* table = catalog.FindVisibleTable(entry.first);
     return table == nullptr || !table->info.has_rolling_ranges();
@@ -183,10 +200,16 @@ std::optional<proto::CatalogCommand::BeginOperation> RangeRoller::PlanTable(
     return *std::move(plan);
   } else if (!absl::IsUnavailable(plan.status())) {
     RecordProblem(info, plan.status());
+  } else if (table.operation) {
+    busy_table_ids_.emplace(info.table_id());
   }
 
   const std::optional<proto::KeyRange> expired = FindExpiredRanges(*policy, info, time);
-  if (!expired || table.operation) return std::nullopt;
+  if (!expired) return std::nullopt;
+  if (table.operation) {
+    busy_table_ids_.emplace(info.table_id());
+    if (!ShouldSuspendForExpiry(environment, table)) return std::nullopt;
+  }
   request.clear_add_ranges();
   // The drop of an unavailable range would block the later ones, and all other DDL of the table.
   for (int index = 0; index < info.ranges_size() && info.ranges(index).lower() < expired->upper();
@@ -196,7 +219,9 @@ std::optional<proto::CatalogCommand::BeginOperation> RangeRoller::PlanTable(
     *request.add_drop_ranges() = info.ranges(index);
   }
   if (request.drop_ranges().empty()) return std::nullopt;
-  OperationPlan plan = PlanOperation(environment, request);
+  OperationPlan plan = table.operation
+                           ? PlanSuspendingDrop(environment, table, request.drop_ranges())
+                           : PlanOperation(environment, request);
   if (!plan.ok()) return std::nullopt;
   runtime_.logger.LogInfo("Dropping %d expired ranges of table '%s'",
                           info.ranges_size() - plan->target().ranges_size(), info.name());

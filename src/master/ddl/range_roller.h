@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "master/ddl/ddl_validation.h"
@@ -42,6 +43,8 @@ class RangeRoller {
 
   const Runtime& runtime_;
   Duration next_check_time_{};
+  // Their ranges were due during an operation. The next check precedes their next one.
+  std::set<TableId> busy_table_ids_;
   std::map<TableId, std::string> problems_;
   std::map<TableId, TableClock> clocks_;  // Of the tables with a retention.
   std::map<TableId, std::string> delayed_expiries_;

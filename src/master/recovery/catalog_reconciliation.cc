@@ -121,6 +121,12 @@ class Reconciler {
     SuspendAutomaticSplits();
     RecordUnknownTabletIds();
     NYALA_RETURN_IF_ERROR(SkipSchemaNumbers());
+    for (proto::CatalogSnapshot::Table& table : *snapshot.mutable_tables()) {
+      if (!table.info().has_standby()) continue;
+      SendSchemaAgain(table);
+      RaiseSchemaVersions(snapshot.first_unused_schema_number(), *table.mutable_info(),
+                          *table.mutable_operation()->mutable_target());
+    }
     return std::move(result_);
   }
 

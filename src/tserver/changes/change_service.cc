@@ -14,6 +14,7 @@
 #include "runtime/scheduler.h"
 #include "schema/change_columns.h"
 #include "storage/scan/version_page.h"
+#include "storage/scan/version_search.h"
 #include "tserver/scan/scan_admission.h"
 #include "tserver/tablet.h"
 #include "tserver/tablet_call.h"
@@ -47,6 +48,10 @@ struct PendingPage {
   TabletPage page;  // Its position is that of the request.
   Timestamp complete_timestamp = 0;
   std::shared_ptr<storage::ReplaceableContents> contents;
+  uint64_t leadership_id = 0;
+  // Those of the request that need a search, or 0.
+  Timestamp received_timestamp = 0;
+  Timestamp delete_timestamp = 0;
 };
 
 struct ChangeTask {
@@ -139,16 +144,41 @@ class ChangeCall : public TabletCall<proto::ReadChangesResponse> {
     *page.mutable_position() = position;
     // A deposed leader, or one that has yet to be fenced, may be behind the position.
     const Timestamp complete_timestamp = tablet->replica().GetCompleteTimestamp();
-    if (complete_timestamp > position.timestamp() && complete_timestamp >= position.window_end()) {
-      if (tablet->replica().GetAppliedTimestamp() > position.timestamp()) {
-        return QueuePage({std::move(page), complete_timestamp,
-                          tablet->store().CaptureVersions(position.timestamp())});
+    if (complete_timestamp > position.timestamp() &&
+        complete_timestamp >= std::max(position.window_end(), read.received_timestamp())) {
+      PendingPage pending = PlanSearches(read, *tablet, complete_timestamp);
+      Timestamp oldest_timestamp = position.timestamp();
+      for (const Timestamp timestamp : {pending.received_timestamp, pending.delete_timestamp}) {
+        if (timestamp != 0) oldest_timestamp = std::min(oldest_timestamp, timestamp - 1);
+      }
+      if (tablet->replica().GetAppliedTimestamp() > position.timestamp() ||
+          pending.received_timestamp != 0 || pending.delete_timestamp != 0) {
+        pending.page = std::move(page);
+        pending.contents = tablet->store().CaptureVersions(oldest_timestamp);
+        return QueuePage(std::move(pending));
       }
       page.clear_position();
       page.mutable_position()->set_timestamp(complete_timestamp);
+      page.set_leadership_id(pending.leadership_id);
     }
     *StartResult().add_pages() = std::move(page);
     FinishResult();
+  }
+
+  // A replica's history only grows within one boot and term. Expired versions prove nothing.
+  PendingPage PlanSearches(const proto::ReadChangesRequest::TabletRead& read, Tablet& tablet,
+                           Timestamp complete_timestamp) const {
+    PendingPage pending{
+        .complete_timestamp = complete_timestamp,
+        .leadership_id = context_.host->GetBootId().value() + tablet.replica().GetTerm().value()};
+    const Timestamp floor = tablet.store().GetHistoryFloor();
+    if (read.leadership_id() != pending.leadership_id && read.received_timestamp() > floor) {
+      pending.received_timestamp = read.received_timestamp();
+    }
+    if (read.delete_timestamp() > floor && read.delete_timestamp() <= complete_timestamp) {
+      pending.delete_timestamp = read.delete_timestamp();
+    }
+    return pending;
   }
 
   // The pages of one loop iteration share a task and a batch.
@@ -175,7 +205,7 @@ class ChangeCall : public TabletCall<proto::ReadChangesResponse> {
     service_.admission.FinishTask(max_bytes_);
   }
 
-  // This method and the next run on a worker thread.
+  // This method and the next two run on a worker thread.
   void ReadPages(ChangeTask& task) {
     if (context_.runtime.clock.GetMonotonicTime() > deadline()) remaining_bytes_ = 0;
     schema::ColumnBatchBuilder builder(schema::ListChangeTypes(*schema_));
@@ -194,11 +224,29 @@ class ChangeCall : public TabletCall<proto::ReadChangesResponse> {
     task.response = PrepareResponse(task.message, std::move(batch.pieces));
   }
 
+  static absl::Status SearchVersions(PendingPage& pending) {
+    const auto contents = pending.contents->GetContents();
+    if (pending.received_timestamp != 0) {
+      NYALA_ASSIGN_OR_RETURN(const bool has_version,
+                             storage::HasVersionAt(*contents, pending.received_timestamp));
+      pending.page.set_lacks_received_version(!has_version);
+    }
+    if (pending.delete_timestamp != 0) {
+      NYALA_ASSIGN_OR_RETURN(const bool is_persistent,
+                             storage::HasPersistentVersionAt(*contents, pending.delete_timestamp));
+      pending.page.set_is_delete_persistent(is_persistent);
+    }
+    pending.page.set_leadership_id(pending.leadership_id);
+    return absl::OkStatus();
+  }
+
   absl::Status ReadPage(PendingPage& pending, schema::ColumnBatchBuilder& builder) {
     TabletPage& page = pending.page;
     page.set_has_more(true);
     const int64_t max_bytes = remaining_bytes_;
     if (max_bytes <= 0) return absl::OkStatus();
+    NYALA_RETURN_IF_ERROR(SearchVersions(pending));
+    if (page.lacks_received_version()) return absl::OkStatus();
     const auto& read = request_.reads(static_cast<int>(page.read_index()));
     proto::ChangePosition& position = *page.mutable_position();
     storage::VersionPageRequest page_request{

@@ -99,6 +99,41 @@ TEST_F(MasterOutageTest, IdleClientScansAReusedColumnNameAtATimestamp) {
   EXPECT_EQ(*rows, (Pairs{{1, 5}, {2, 6}}));
 }
 
+TEST_F(MasterOutageTest, NewLeaderSendsTheDescriptionOfAReusedColumnName) {
+  TestClient& reader = OpenOtherClient();
+  const schema::SchemaAlteration columns{.drop_columns = {"amount"},
+                                         .add_columns = {MakeColumn("amount")}};
+  ASSERT_THAT(client().AlterTable({.columns = columns}), IsOk());
+  RestartTabletServers(/*keeps_descriptions=*/false);  // As if the leader had sent none.
+  GetNode(client().CheckCluster().status.leader_master).Crash(CrashKind::kKill);
+  world().RunFor(3s);
+  CrashMasters();
+  const WriteResult write = reader.Write(Operation::kUpsert, {{1, 5}, {2, 6}}, 3s);
+  const auto rows = reader.ScanSorted({.timestamp = write.timestamp, .timeout = 3s});
+  ASSERT_THAT(rows, IsOk());
+  EXPECT_EQ(*rows, (Pairs{{1, 5}, {2, 6}}));
+}
+
+TEST_F(MasterOutageTest, LargeSchemasOfOtherTablesEvictNoDescription) {
+  TestClient& writer = OpenOtherClient();
+  ASSERT_THAT(client().AlterTable({.columns = {.add_columns = {MakeColumn("extra")}}}), IsOk());
+  schema::SchemaAlteration columns;
+  for (int index = 0; index < 60; ++index) {
+    columns.add_columns.push_back(MakeColumn("document_" + std::to_string(index)));
+    columns.add_columns.back().type.kind = TypeKind::kString;
+    columns.add_columns.back().default_bytes = std::string(64 * kKiB, 'x');
+  }
+  for (int index = 0; index < 5; ++index) {
+    TableDefinition definition = DefineHashTable(3);
+    definition.name = "other_" + std::to_string(index);
+    ASSERT_THAT(client().CreateTable(definition), IsOk());
+    ASSERT_THAT(client().AlterTable({.columns = columns}), IsOk());
+  }
+  world().RunFor(1s);
+  CrashMasters();
+  EXPECT_THAT(writer.Write(Operation::kUpsert, {{3, 3}}, 3s), IsOk());
+}
+
 TEST_P(MasterOutageTest, HandleWhoseNameAnotherTableHasTakenWritesNothing) {
   TestClient& stale = OpenOtherClient();
   ASSERT_THAT(client().AlterTable({.new_name = "old_events"}), IsOk());

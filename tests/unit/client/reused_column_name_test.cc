@@ -1,4 +1,5 @@
 // Scans and writes of a column whose name has passed to it from another one.
+#include "absl/strings/str_cat.h"
 #include "unit/client/simulated_cluster_fixture.h"
 
 namespace nyala::client {
@@ -47,6 +48,51 @@ TEST_F(ReusedColumnNameTest, TabletConfirmsARefusalWithoutMasters) {
   CrashMasters();
   EXPECT_THAT(writer.Write(Operation::kUpsert, MakePairs(0, 50), 5s),
               HasError(absl::StatusCode::kInvalidArgument, "there is no column 'amount'"));
+}
+
+class ManyRenamesTest : public SimulatedClusterFixture {
+ protected:
+  // Renames 2,100 columns, after the name "amount" has passed to another column or not.
+  Timestamp RenameManyColumns(bool reuses_name) {
+    constexpr int kColumnCount = 700;
+    const auto make_name = [](int step, int index) { return absl::StrCat("c", step, "_", index); };
+    TableDefinition definition = DefineHashTable(1);
+    for (int index = 0; index < kColumnCount; ++index) {
+      definition.columns.push_back(MakeColumn(make_name(0, index)));
+    }
+    CreateTable(definition);
+    const Timestamp timestamp = client().Write(Operation::kInsert, {{1, 1}}).timestamp;
+    schema::SchemaAlteration reuse{.drop_columns = {"amount"}};
+    reuse.add_columns = {MakeColumn("amount")};
+    if (reuses_name) EXPECT_THAT(client().AlterTable({.columns = reuse}), IsOk());
+    for (int step = 0; step < 3; ++step) {
+      schema::SchemaAlteration columns;
+      for (int index = 0; index < kColumnCount; ++index) {
+        columns.rename_columns.emplace_back(make_name(step, index), make_name(step + 1, index));
+      }
+      EXPECT_THAT(client().AlterTable({.columns = columns}), IsOk());
+    }
+    return timestamp;
+  }
+
+  absl::Status ScanColumn(const std::string& name, Timestamp timestamp) {
+    return client().ScanSorted({.columns = {{"id", name}}, .timestamp = timestamp}).status();
+  }
+};
+
+TEST_F(ManyRenamesTest, SnapshotStaysReadable) {
+  const Timestamp timestamp = RenameManyColumns(/*reuses_name=*/false);
+  EXPECT_THAT(ScanColumn("amount", timestamp), IsOk());
+}
+
+TEST_F(ManyRenamesTest, ReusedNamesStayRefused) {
+  const Timestamp timestamp = RenameManyColumns(/*reuses_name=*/true);
+  const auto is_refused =
+      HasError(absl::StatusCode::kFailedPrecondition, "passed to another column");
+  EXPECT_THAT(ScanColumn("amount", timestamp), is_refused);
+  // The catalog has forgotten this name.
+  ASSERT_THAT(client().AlterTable({.columns = {.add_columns = {MakeColumn("c0_0")}}}), IsOk());
+  EXPECT_THAT(ScanColumn("c0_0", timestamp), is_refused);
 }
 
 }  // namespace

@@ -65,7 +65,7 @@ TEST_F(ReusedTableNameTest, RenameThatWaitsForAnotherTableStopsNoRollingRange) {
 class RollingTableRenameTest : public SimulatedClusterFixture {
  protected:
   // `alteration` times out, because the table that had the name "events" is unavailable.
-  void AlterDuringOutage(const TableAlteration& alteration) {
+  void AlterDuringOutage(const TableAlteration& alteration, std::optional<Duration> retention = 1h) {
     CreateTable(DefineHashTable(), {{1, 1}});
     ASSERT_THAT(client().AlterTable({.new_name = "old_events"}), IsOk());
     const std::vector<std::string> voters = LocateId(1).voter_addresses;
@@ -76,7 +76,7 @@ class RollingTableRenameTest : public SimulatedClusterFixture {
     definition.replication_factor = 1;
     definition.columns[0].type.kind = TypeKind::kTimestamp;
     definition.range_columns = {"id"};
-    definition.rolling_ranges = {10s, 1h, /*ahead_count=*/2};
+    definition.rolling_ranges = {10s, retention, /*ahead_count=*/2};
     TestClient& owner = AddClient();
     ASSERT_THAT(owner.CreateTable(definition), IsOk());
     EXPECT_THAT(owner.AlterTable(alteration), HasError(StatusCode::kUnavailable, ""));
@@ -105,11 +105,20 @@ TEST_F(RollingTableRenameTest, RangesRollUntilTheRenameThatStopsThemTakesEffect)
   EXPECT_THAT(AddClient().OpenTable(), IsOk());
 }
 
-// A known issue.
 TEST_F(RollingTableRenameTest, RenameThatAlsoAddsARangeAndTimesOutCompletes) {
   AlterDuringOutage({.new_name = "events", .rolling_ranges = RollingRanges{10s, 1h, 5}});
-  const bool is_renamed = AddClient().OpenTable().ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_renamed), "is_renamed");
+  TestClient& writer = AddClient();
+  ASSERT_THAT(writer.OpenTable(), IsOk());
+  const int64_t time = (simulation::SimulatedClock::kInitialWallTime + world().now() + 40s) / 1us;
+  EXPECT_THAT(writer.Write(Operation::kInsert, {{time, 1}}), IsOk());
+}
+
+TEST_F(RollingTableRenameTest, RenameThatAddsAnExplicitRangeAndTimesOutCompletes) {
+  AlterDuringOutage({.new_name = "events", .add_ranges = {MakeRange(0, 100)}}, /*retention=*/{});
+  TestClient& writer = AddClient();
+  ASSERT_THAT(writer.OpenTable(), IsOk());
+  ASSERT_THAT(writer.Write(Operation::kInsert, {{50, 1}}), IsOk());
+  EXPECT_EQ(writer.ScanSorted().value(), (Pairs{{50, 1}, rows_[0]}));
 }
 
 TEST_F(ReusedTableNameTest, TablesTakeEachOthersFormerNamesAtOnce) {

@@ -98,6 +98,100 @@ TEST_F(RollingOutageTest, RangesAreAddedWhileACombinedAlterationWaitsForASeal) {
   EXPECT_EQ(client().ScanSorted().value(), Pairs{row});
 }
 
+TEST_F(RollingOutageTest, RangesExpireWhileAnAlterationWaitsForASchema) {
+  CreateRollingTable();
+  KillMajority(GetTrueTime());
+  StartAlteration({.columns = {.add_columns = {MakeColumn("count")}}});
+  world().RunFor(2min);
+  GetNode(client().CheckCluster().status.leader_master).Crash(simulation::CrashKind::kKill);
+  const Pair row = ExpectCurrentWriteAfterTheLead();
+  EXPECT_FALSE(alteration_.is_ready());
+  EXPECT_LE(CountRanges(), 2 * kMaxRangeCount);
+  RestoreMajority();
+  EXPECT_THAT(alteration_.Await(world()), IsOk());
+  EXPECT_EQ(client().ScanSorted().value(), Pairs{row});
+}
+
+TEST_F(RollingOutageTest, RangesExpireWhileADropWaitsForASeal) {
+  CreateRollingTable();
+  const int64_t lower = GetTrueTime() - GetTrueTime() % (kInterval / 1us);
+  KillMajority(lower);
+  StartAlteration({.drop_ranges = {MakeRange(lower, lower + kInterval / 1us)}});
+  world().RunFor(2min);
+  const Pair row = ExpectCurrentWriteAfterTheLead();
+  EXPECT_FALSE(alteration_.is_ready());
+  EXPECT_LE(CountRanges(), 2 * kMaxRangeCount);
+  RestoreMajority();
+  EXPECT_THAT(alteration_.Await(world()), IsOk());
+  EXPECT_EQ(client().ScanSorted().value(), Pairs{row});
+}
+
+TEST_F(RollingOutageTest, UnfinishedAlterationThatRaisesTheRetentionLosesNoRange) {
+  CreateRollingTable();
+  const int64_t lower = GetTrueTime() - GetTrueTime() % (kInterval / 1us);
+  KillMajority(lower);
+  StartAlteration({.drop_ranges = {MakeRange(lower, lower + kInterval / 1us)},
+                   .rolling_ranges = RollingRanges{kInterval, 1h, /*ahead_count=*/2}});
+  const Pair row = ExpectCurrentWriteAfterTheLead();
+  world().RunFor(2min);
+  RestoreMajority();
+  EXPECT_THAT(alteration_.Await(world()), IsOk());
+  EXPECT_EQ(client().ScanSorted().value(), Pairs{row});
+}
+
+class ContinuousDdlTest : public RollingOutageTest {
+ protected:
+  void RepeatCreation(const std::string& name) {
+    TableDefinition definition = DefineHashTable(1);
+    definition.name = name;
+    client().core().CreateTable(definition, 1min, [this, name](const auto& /*table*/) {
+      client().core().DropTable(
+          name, 1min, [this, name](const absl::Status& /*status*/) { RepeatCreation(name); });
+    });
+  }
+
+  void RepeatAlteration(uint32_t bucket_count) {
+    client().core().AlterTable(
+        client().table(), {.hash_bucket_count = bucket_count}, 1min,
+        [this, bucket_count](const absl::Status& /*status*/) { RepeatAlteration(bucket_count); });
+  }
+
+  void CreateShortRanges() {
+    TableDefinition definition = DefineHashTable(2);
+    definition.columns[0].type.kind = TypeKind::kTimestamp;
+    definition.range_columns = {"id"};
+    definition.rolling_ranges = {1s, {}, /*ahead_count=*/1};
+    CreateTable(definition);
+  }
+
+  void ExpectCurrentWrite() {
+    world().RunFor(3s);
+    EXPECT_THAT(OpenOtherClient().Write(Operation::kInsert, {{GetTrueTime(), 1}}), IsOk());
+  }
+};
+
+TEST_F(ContinuousDdlTest, OtherTablesStopNoRollingRange) {
+  CreateShortRanges();
+  for (int index = 0; index < 32; ++index) RepeatCreation("staging_" + std::to_string(index));
+  ExpectCurrentWrite();
+}
+
+TEST_F(ContinuousDdlTest, AlterationsOfTheTableStopNoRollingRange) {
+  CreateShortRanges();
+  for (uint32_t bucket_count = 2; bucket_count < 10; ++bucket_count) RepeatAlteration(bucket_count);
+  ExpectCurrentWrite();
+}
+
+TEST_F(ContinuousDdlTest, OtherTablesStopNoSplit) {
+  CreateTable(DefineHashTable(1), MakePairs(0, 100));
+  for (int index = 0; index < 32; ++index) RepeatCreation("staging_" + std::to_string(index));
+  world().RunFor(100ms);
+  EXPECT_THAT(client().Run<absl::Status>([&](auto on_done) {
+    client().core().SplitTablets(client().table(), {PrimaryKey{int64_t{50}}}, 3s, on_done);
+  }),
+              IsOk());
+}
+
 TEST_F(RollingOutageTest, RangesExpireAfterHalfOfTheServersWereRetired) {
   for (const char* address : {"tserver0:7051", "tserver1:7051", "tserver2:7051"}) {
     ASSERT_THAT(client().Run<absl::StatusOr<ServerModeProgress>>([&](auto on_done) {

@@ -163,6 +163,124 @@ TEST_P(UndoneSplitTest, ScanHasARangeThatWasAddedInsteadOfAnUndoneOne) {
   EXPECT_EQ(stale_client.ScanSorted().value(), MakePairs(190, 210));
 }
 
+TEST_P(UndoneSplitTest, ScanHasTheRangeOfAnUndoneDrop) {
+  CreateTable(DefineRangeTable(), MakePairs(90, 110));
+  const DiskImages images = SaveDisks();
+  TestClient& stale_client = OpenOtherClient({.scan_window_tablet_count = GetParam()});
+  ASSERT_THAT(stale_client.AlterTable({.drop_ranges = {MakeRange(0, 100)}}), IsOk());
+  ASSERT_EQ(stale_client.ScanSorted().value(), MakePairs(100, 110));
+  RestoreDisks(images);
+  EXPECT_EQ(stale_client.ScanSorted().value(), MakePairs(90, 110));
+}
+
+TEST_P(UndoneSplitTest, ClientReturnsToARangeWhoseReplacementWasUndone) {
+  CreateTable(DefineRangeTable(), MakePairs(90, 110, 1));
+  const DiskImages images = SaveDisks();
+  TestClient& stale_client = OpenOtherClient({.scan_window_tablet_count = GetParam()});
+  ASSERT_THAT(stale_client.AlterTable({.drop_ranges = {MakeRange(0, 100)}}), IsOk());
+  ASSERT_THAT(stale_client.AlterTable({.add_ranges = {MakeRange(0, 100)}}), IsOk());
+  ASSERT_THAT(stale_client.Write(Operation::kUpsert, {{95, 5}}), IsOk());
+  RestoreDisks(images);
+  EXPECT_EQ(stale_client.GetRows({95}).value().rows[0], (Row{int64_t{95}, int64_t{1}}));
+  ASSERT_THAT(stale_client.Write(Operation::kIncrement, MakePairs(90, 110, 1)), IsOk());
+  EXPECT_EQ(stale_client.ScanSorted().value(), MakePairs(90, 110, 2));
+}
+
+TEST_P(UndoneSplitTest, ReopenedTableLacksAnUndoneColumn) {
+  CreateTable(DefineHashTable(1), {{1, 1}});
+  const DiskImages images = SaveDisks();
+  TestClient& stale_client = OpenOtherClient({.scan_window_tablet_count = GetParam()});
+  ASSERT_THAT(stale_client.AlterTable({.columns = {.add_columns = {MakeColumn("price")}}}), IsOk());
+  ASSERT_THAT(stale_client.Write(Operation::kUpsert, {{1, 5}}), IsOk());
+  RestoreDisks(images);
+  ASSERT_THAT(stale_client.OpenTable(), IsOk());
+  EXPECT_EQ(stale_client.table().GetDescription()->schema->column_count(), 2);
+  ASSERT_THAT(stale_client.Write(Operation::kIncrement, {{1, 1}}), IsOk());
+  EXPECT_EQ(stale_client.ScanSorted().value(), (Pairs{{1, 2}}));
+}
+
+class RestoredStreamTest : public UndoneSplitTest {
+ protected:
+  absl::Status OpenStream(const std::string& cursor = "") {
+    NYALA_ASSIGN_OR_RETURN(
+        source_, client().Run<absl::StatusOr<std::shared_ptr<ChangeSource>>>([&](auto on_done) {
+          client().core().OpenChangeStream(client().table(), {.cursor = cursor}, on_done);
+        }));
+    return absl::OkStatus();
+  }
+
+  // Until the resolved timestamp is 2 s after the call.
+  absl::Status ReadStream() {
+    const Timestamp end = (simulation::SimulatedClock::kInitialWallTime + world().now() + 2s) / 1ns;
+    while (true) {
+      NYALA_ASSIGN_OR_RETURN(const ChangeBatch batch,
+                             client().Run<absl::StatusOr<ChangeBatch>>(
+                                 [&](auto on_done) { source_->ReadBatch(60s, on_done); }));
+      cursor_ = batch.cursor.Encode();
+      if (batch.cursor.GetResolvedTimestamp() >= end) return absl::OkStatus();
+    }
+  }
+
+  // The stream has read `change`, which a restore has undone.
+  template <typename Change>
+  void UndoStreamedChange(Change change) {
+    CreateTable(DefineRangeTable());
+    ASSERT_THAT(OpenStream(), IsOk());
+    ASSERT_THAT(client().Write(Operation::kInsert, MakePairs(0, 10)), IsOk());
+    const DiskImages images = SaveDisks();
+    change();
+    ASSERT_THAT(ReadStream(), IsOk());
+    RestoreDisks(images);
+    ASSERT_THAT(OpenOtherClient().Write(Operation::kUpsert, MakePairs(0, 200, 9)), IsOk());
+  }
+
+  void ExpectLostHistory() {
+    const std::string cursor = cursor_;
+    const auto is_lost = HasError(absl::StatusCode::kFailedPrecondition, "has lost history");
+    EXPECT_THAT(ReadStream(), is_lost);
+    const absl::Status status = OpenStream(cursor);
+    EXPECT_THAT(status.ok() ? ReadStream() : status, is_lost);
+  }
+
+  std::shared_ptr<ChangeSource> source_;
+  std::string cursor_;
+};
+
+TEST_P(RestoredStreamTest, FailsAfterAnUndoneRow) {
+  UndoStreamedChange([&] { ASSERT_THAT(client().Write(Operation::kUpsert, {{3, 7}}), IsOk()); });
+  ExpectLostHistory();
+}
+
+TEST_P(RestoredStreamTest, FailsAfterAnUndoneDelete) {
+  UndoStreamedChange([&] { ASSERT_THAT(client().Write(Operation::kDelete, {{3, 0}}), IsOk()); });
+  ExpectLostHistory();
+}
+
+TEST_P(RestoredStreamTest, FailsAfterAnUndoneRowOfAnUndoneChild) {
+  UndoStreamedChange([&] {
+    ASSERT_THAT(client().SplitTablets({5}), IsOk());
+    ASSERT_THAT(client().Write(Operation::kUpsert, {{7, 7}}), IsOk());
+  });
+  ExpectLostHistory();
+}
+
+TEST_P(RestoredStreamTest, FailsAfterAnUndoneRange) {
+  UndoStreamedChange([&] {
+    ASSERT_THAT(client().AlterTable({.add_ranges = {MakeRange(200, 300)}}), IsOk());
+    ASSERT_THAT(client().Write(Operation::kUpsert, {{250, 7}}), IsOk());
+  });
+  ExpectLostHistory();
+}
+
+TEST_P(RestoredStreamTest, ContinuesIfNoChangeWasUndone) {
+  UndoStreamedChange([] {});
+  const std::string cursor = cursor_;
+  EXPECT_THAT(ReadStream(), IsOk());
+  ASSERT_THAT(OpenStream(cursor), IsOk());
+  EXPECT_THAT(ReadStream(), IsOk());
+}
+
+INSTANTIATE_TEST_SUITE_P(ScanWindows, RestoredStreamTest, testing::Values(1000));
 INSTANTIATE_TEST_SUITE_P(ScanWindows, UndoneSplitTest, testing::Values(1, 1000));
 
 }  // namespace

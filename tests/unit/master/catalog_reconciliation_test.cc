@@ -228,7 +228,7 @@ TEST(NameHistoryTest, ExpiredColumnNameDoesNotLowerTheMinimumScanTimestamp) {
   info.set_history_retention_ms(1000);
   info.add_former_column_names()->set_end_timestamp(kRecoveryTimestamp / 2);
   info.set_min_scan_timestamp(kRecoveryTimestamp);
-  CompleteNameHistory(kRecoveryTimestamp + 1, info);
+  CompleteNameHistory(kRecoveryTimestamp + 1, kRelease06FeatureLevel, info);
   EXPECT_EQ(info.former_column_names_size(), 0);
   EXPECT_EQ(info.min_scan_timestamp(), kRecoveryTimestamp);
 }

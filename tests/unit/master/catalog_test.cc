@@ -57,6 +57,24 @@ TEST_F(CatalogTest, NewTableIsInvisibleAndItsNameLockedUntilCreationEnds) {
       absl::IsAlreadyExists(model_.BeginOperation(MakeCreateRequest("events", 4)).status()));
 }
 
+TEST_F(CatalogTest, DropOfAnotherTableHidesNoHistoryOfARenamedTable) {
+  const TableId kept_id = model_.CreateTable("kept", 1);
+  const TableId dropped_id = model_.CreateTable("dropped", 4);
+  ASSERT_TRUE(model_.BeginOperation(MakeDropRequest("dropped")).ok());
+  model_.AdvanceOperation(dropped_id);
+  proto::CatalogCommand command;  // Removes no tablet yet.
+  command.mutable_advance_operation()->set_table_id(dropped_id.value());
+  command.mutable_advance_operation()->set_stage(Operation::SEALING);
+  model_.ApplyCommand(command);
+  ASSERT_EQ(catalog_.GetTable(dropped_id).operation->stage(), Operation::REMOVING);
+
+  proto::AlterTableRequest request = MakeAlterRequest(kept_id);
+  request.set_new_name("unused");
+  ASSERT_TRUE(model_.BeginOperation(request).ok());
+  model_.FinishOperation(kept_id);
+  EXPECT_EQ(catalog_.GetTable(kept_id).info.name_timestamp(), 0);
+}
+
 TEST_F(CatalogTest, UnfinishedTableIsDroppedWithoutBecomingVisible) {
   const TableId table_id = *model_.BeginOperation(MakeCreateRequest("events", 4));
   const std::vector<TabletId> tablet_ids = model_.PlaceBatch(table_id);

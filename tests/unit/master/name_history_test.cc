@@ -13,10 +13,10 @@ TEST(NameHistoryTest, TimestampAheadOfTheClockExpiresNoSnapshot) {
   info.add_former_column_names()->set_end_timestamp(kRenameTimestamp);
 
   // 11 s have passed, and a scan has moved the timestamps 10 s ahead.
-  CompleteNameHistory(kRenameTimestamp + 21 * kSecond, info);
+  CompleteNameHistory(kRenameTimestamp + 21 * kSecond, kRelease06FeatureLevel, info);
   EXPECT_EQ(info.min_scan_timestamp(), 0);
 
-  CompleteNameHistory(kRenameTimestamp + 73 * kSecond, info);
+  CompleteNameHistory(kRenameTimestamp + 73 * kSecond, kRelease06FeatureLevel, info);
   EXPECT_EQ(info.min_scan_timestamp(), kRenameTimestamp);
   EXPECT_EQ(info.former_column_names_size(), 0);
 }

@@ -531,6 +531,11 @@ class StandbyRecoveryTest : public StandbyTest {
       EXPECT_THAT(sites_.Promote({"events", is_source_lost}),
                   HasError(StatusCode::kFailedPrecondition, command));
     }
+    // The client has cached the table before the damage.
+    EXPECT_THAT(sites_.Run<absl::StatusOr<GetResult>>([&](auto on_done) {
+      sites_.standby().core->GetRows(*standby_, {PrimaryKey{int64_t{105}}}, 60s, on_done);
+    }),
+                HasError(StatusCode::kFailedPrecondition, "damaged"));
     standby_ = sites_.OpenTable(sites_.standby(), "events");
     EXPECT_THAT(sites_.Scan(sites_.standby(), *standby_),
                 HasError(StatusCode::kFailedPrecondition, "damaged"));
@@ -602,11 +607,21 @@ class SourceRestoreTest : public StandbyTest, public testing::WithParamInterface
   template <typename Change>
   void RestoreSourceFromBefore(Change change) {
     const std::vector<SimulatedNode*>& servers = sites_.source().servers;
+    const std::vector<simulation::DiskImage> images = SaveDisks(servers);
+    change();
+    ASSERT_TRUE(sites_.WaitForCheckpoints());
+    RestoreDisks(servers, images);
+  }
+
+  static std::vector<simulation::DiskImage> SaveDisks(std::span<SimulatedNode* const> servers) {
     std::vector<simulation::DiskImage> images;
     images.reserve(servers.size());
     for (SimulatedNode* server : servers) images.push_back(server->disk().SaveImage());
-    change();
-    ASSERT_TRUE(sites_.WaitForCheckpoints());
+    return images;
+  }
+
+  void RestoreDisks(std::span<SimulatedNode* const> servers,
+                    const std::vector<simulation::DiskImage>& images) {
     if (GetParam()) replicator().Crash(CrashKind::kKill);
     for (size_t index = 0; index < servers.size(); ++index) {
       servers[index]->Crash(CrashKind::kKill);
@@ -639,6 +654,19 @@ TEST_P(SourceRestoreTest, StandbyDoesNotMixTheRowsOfTwoHistories) {
   RestoreSourceFromBefore([&] { WriteSource(MakePairs(10, 20)); });
   WriteSource(MakePairs(0, 5, 1));
   ExpectLastCheckpoint(MakePairs(0, 20));
+}
+
+TEST_P(SourceRestoreTest, UndoneRowsOfAnOutageOfTheMastersStopTheStandby) {
+  StartReplication(DefineHashTable(), MakePairs(0, 10));
+  const std::vector<SimulatedNode*>& servers = sites_.source().servers;
+  for (SimulatedNode* master : std::span(servers).first(3)) master->Crash(CrashKind::kKill);
+  const std::vector<simulation::DiskImage> images = SaveDisks(servers);
+  WriteSource(MakePairs(10, 20));
+  sites_.world().RunFor(3s);
+  ASSERT_EQ(ScanStandby(), MakePairs(0, 20));
+  RestoreDisks(servers, images);
+  WriteSource(MakePairs(0, 10, 1));
+  ExpectLastCheckpoint(MakePairs(0, 10));
 }
 
 INSTANTIATE_TEST_SUITE_P(All, SourceRestoreTest, testing::Bool());
