@@ -149,6 +149,8 @@ struct TableDescription {
   std::optional<Standby> standby;
   // The columns from this ID on were added after the client had opened the table. 0 if unknown.
   schema::ColumnId first_added_column_id = 0;
+  // That of this version, if the tablets learn of each later addition of ranges. Otherwise 0.
+  Timestamp recorded_additions_timestamp = 0;
 };
 
 using TableDescriptionRef = std::shared_ptr<const TableDescription>;

@@ -133,6 +133,7 @@ absl::StatusOr<TableDescriptionRef> DecodeTableInfo(const proto::TableInfo& info
       info.min_scan_timestamp() != 0 ? info.min_scan_timestamp() : info.timestamp();
   table->auto_split = info.auto_split();
   if (info.has_standby()) table->standby = DecodeStandby(info.standby());
+  if (info.records_additions()) table->recorded_additions_timestamp = info.timestamp();
   table->name_timestamp = info.name_timestamp();
   for (const proto::TableInfo::FormerColumnName& former : info.former_column_names()) {
     table->former_column_names.push_back(

@@ -120,6 +120,7 @@ void DeleteReplicas(replication::Host& host, const proto::DeleteReplicasRequest&
 
 absl::StatusOr<TabletChange> DecodeChange(const proto::AlterTabletsRequest& request) {
   if (request.dropped_tablet_id() != 0) return DropRecord{TabletId(request.dropped_tablet_id())};
+  if (request.extended_version() != 0) return AdditionRecord{request.extended_version()};
   if (request.seal()) return Seal{};
   if (request.release_rows()) return RowRelease{};
   NYALA_ASSIGN_OR_RETURN(schema::SchemaRef schema, schema::Schema::Decode(request.schema()));

@@ -415,6 +415,8 @@ void HandleGetTimestamp(ServerContext& context, const proto::GetTimestampRequest
             result.set_fenced_timestamp(tablet->replica().GetCompleteTimestamp());
             result.set_history_retention_ms(tablet->table().GetHistoryRetention() / 1ms);
             result.set_schema_version(tablet->schema().version());
+            result.set_extended_version(tablet->extended_version());
+            result.set_recovery_timestamp(tablet->recovery_timestamp());
             if (is_for_followers) PrepareFollowerScan(*tablet, *result.mutable_fence_entry());
           }
           call->FinishResult();

@@ -34,6 +34,7 @@ absl::StatusOr<std::unique_ptr<Tablet>> Tablet::Restore(ServerContext& context,
   tablet->partition_ = std::move(state->partition);
   tablet->recovery_timestamp_ = state->recovery_timestamp;
   tablet->max_dropped_tablet_id_ = state->max_dropped_tablet_id;
+  tablet->extended_version_ = state->extended_version;
   tablet->has_discarded_rows_ =
       snapshot.extents.empty() &&
       (tablet->is_sealed() || tablet->lifecycle_ == TabletLifecycle::kReleased);
@@ -143,6 +144,9 @@ absl::Status Tablet::ApplyAlteration(const TabletCommand& command, Timestamp tim
       break;
     case TabletCommand::Kind::kRecordDrop:
       max_dropped_tablet_id_ = std::max(max_dropped_tablet_id_, command.dropped_tablet_id);
+      break;
+    case TabletCommand::Kind::kRecordAddition:
+      extended_version_ = std::max(extended_version_, command.extended_version);
       break;
     case TabletCommand::Kind::kFlush:
       replica_.BroadcastCommitIndex();
@@ -266,7 +270,8 @@ void Tablet::CreateSnapshot(SnapshotCallback on_done) {
                                          .max_dropped_tablet_id = max_dropped_tablet_id_,
                                          .origin = origin_,
                                          .split = split_,
-                                         .recovery_timestamp = recovery_timestamp_},
+                                         .recovery_timestamp = recovery_timestamp_,
+                                         .extended_version = extended_version_},
                                         retry_records_, attempt_records_);
   store_->CreateSnapshot([state = std::move(state), table = table_->encoded(),
                           on_done = std::move(on_done)](storage::StoreSnapshot snapshot) mutable {

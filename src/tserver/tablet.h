@@ -111,6 +111,7 @@ class Tablet final : public replication::StateMachine, private storage::TabletSt
   bool is_split() const { return lifecycle_ >= TabletLifecycle::kSplit; }
   const TabletOrigin* origin() const { return origin_.get(); }  // Null for a root.
   const std::shared_ptr<const AppliedSplit>& split() const { return split_; }
+  uint64_t extended_version() const { return extended_version_; }
   TabletId max_dropped_tablet_id() const { return max_dropped_tablet_id_; }
   Timestamp recovery_timestamp() const { return recovery_timestamp_; }  // See TabletState.
   // Including deleted ones that the history still has.
@@ -157,6 +158,7 @@ class Tablet final : public replication::StateMachine, private storage::TabletSt
   WritePipeline pipeline_;
   schema::KeyRange partition_;
   TabletId max_dropped_tablet_id_;  // See AlterTabletsRequest.
+  uint64_t extended_version_ = 0;   // Likewise.
   uint64_t data_bytes_ = 0;
   Timestamp recovery_timestamp_ = 0;
   std::shared_ptr<const TabletOrigin> origin_;

@@ -46,6 +46,13 @@ ChangePlan MakePlan(const Tablet& tablet, const DropRecord& change) {
               .Encode()};
 }
 
+ChangePlan MakePlan(const Tablet& tablet, const AdditionRecord& change) {
+  if (tablet.is_sealed() || change.extended_version <= tablet.extended_version()) return {};
+  if (tablet.is_split()) return {.error = tablet.MakeSplitError()};
+  return {TabletCommand{.kind = Kind::kRecordAddition, .extended_version = change.extended_version}
+              .Encode()};
+}
+
 absl::Status ValidateSplit(const Tablet& tablet, const proto::TabletSplit& split) {
   const schema::KeyRange& keys = tablet.GetKeyRange();
   if (split.split_key() == keys.lower || !keys.Contains(split.split_key())) {

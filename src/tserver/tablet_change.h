@@ -22,6 +22,9 @@ struct Seal {};
 struct DropRecord {
   TabletId dropped_tablet_id;  // Another tablet of the table.
 };
+struct AdditionRecord {
+  uint64_t extended_version = 0;  // See AlterTabletsRequest.
+};
 struct Split {
   proto::TabletSplit message;  // Without voters.
 };
@@ -35,8 +38,8 @@ struct RowRelease {};
 struct PurgeBarrier {
   Timestamp timestamp = 0;
 };
-using TabletChange =
-    std::variant<SchemaChange, Seal, DropRecord, Split, SplitPreparation, RowRelease, PurgeBarrier>;
+using TabletChange = std::variant<SchemaChange, Seal, DropRecord, AdditionRecord, Split,
+                                  SplitPreparation, RowRelease, PurgeBarrier>;
 
 // Has neither field if the change, or one that supersedes it, has been applied.
 struct ChangePlan {

@@ -35,6 +35,8 @@ SharedBuffer TabletCommand::Encode() const {
     end = StoreVarint(end, history_retention_ms);
   } else if (kind == Kind::kRecordDrop) {
     end = StoreVarint(end, dropped_tablet_id.value());
+  } else if (kind == Kind::kRecordAddition) {
+    end = StoreVarint(end, extended_version);
   }
   const size_t size = (end - header.data()) + row_errors.size() + body.size();
   std::shared_ptr<char[]> bytes = std::make_shared_for_overwrite<char[]>(size);
@@ -65,6 +67,8 @@ absl::StatusOr<TabletCommand> TabletCommand::Decode(std::string_view payload) {
     command.history_retention_ms = reader.ReadVarint();
   } else if (command.kind == Kind::kRecordDrop) {
     command.dropped_tablet_id = TabletId(reader.ReadVarint());
+  } else if (command.kind == Kind::kRecordAddition) {
+    command.extended_version = reader.ReadVarint();
   }
   command.body = reader.remaining();
   if (!reader.ok() || !IsKnown(payload) || identity.watermark > identity.sequence_number) {
@@ -82,7 +86,7 @@ bool TabletCommand::IsKnown(std::string_view payload) {
           GetRelease().feature_levels.max >= kRangeOptionsFeatureLevel) ||
          ((kind == kAttemptWriteKind || kind == Kind::kRecordDrop) &&
           GetRelease().feature_levels.max >= kFencingFeatureLevel) ||
-         (kind >= Kind::kFlush && kind <= Kind::kReleaseRows &&
+         (kind >= Kind::kFlush && kind <= Kind::kRecordAddition &&
           GetRelease().feature_levels.max >= kRelease06FeatureLevel);
 }
 

@@ -34,7 +34,8 @@ struct TabletCommand {
     kRecordDrop = 7,  // Needs kFencingFeatureLevel.
     kFlush = 8,       // These need kRelease06FeatureLevel.
     kSplit = 9,
-    kReleaseRows = 10
+    kReleaseRows = 10,
+    kRecordAddition = 11
   };
 
   SharedBuffer Encode() const;
@@ -56,7 +57,8 @@ struct TabletCommand {
   uint64_t history_retention_ms = 0;  // kPatchTable only. 0 keeps the tablet's.
   // kWrite only. The tablet records it. Needs kFencingFeatureLevel.
   std::optional<TaskAttempt> task_attempt;
-  TabletId dropped_tablet_id;  // kRecordDrop only. Another tablet of the table.
+  TabletId dropped_tablet_id;     // kRecordDrop only. Another tablet of the table.
+  uint64_t extended_version = 0;  // kRecordAddition only.
 };
 
 }  // namespace nyala::tserver

@@ -19,9 +19,12 @@ constexpr uint8_t kDropRecordFormatVersion = 4;
 constexpr uint8_t kSplitFormatVersion = 5;
 // It and a recovery timestamp precede a state of any version. From kRelease06FeatureLevel.
 constexpr char kRecoveryTag = 64;
+// Likewise with TabletState::extended_version, after that.
+constexpr char kAdditionTag = 65;
 
-Timestamp ReadRecoveryTimestamp(ByteReader& reader) {
-  if (!reader.remaining().starts_with(kRecoveryTag)) return 0;
+// Returns 0 unless `tag` is next.
+uint64_t ReadTaggedVarint(char tag, ByteReader& reader) {
+  if (!reader.remaining().starts_with(tag)) return 0;
   reader.ReadVarint();
   return reader.ReadVarint();
 }
@@ -92,13 +95,18 @@ std::string EncodeTabletState(const TabletState& state, RetryRecords& retry_reco
     AppendVarint(encoded, state.max_dropped_tablet_id.value());
   }
   if (format_version >= kSplitFormatVersion) AppendOriginAndSplit(state, encoded);
+  if (state.extended_version != 0) {
+    std::string prefix(1, kAdditionTag);
+    AppendVarint(prefix, state.extended_version);
+    encoded.insert(0, prefix);
+  }
   if (state.recovery_timestamp != 0) SetRecoveryTimestamp(state.recovery_timestamp, encoded);
   return encoded;
 }
 
 void SetRecoveryTimestamp(Timestamp timestamp, std::string& encoded) {
   ByteReader reader(encoded);
-  ReadRecoveryTimestamp(reader);
+  ReadTaggedVarint(kRecoveryTag, reader);
   std::string prefix(1, kRecoveryTag);
   AppendVarint(prefix, timestamp);
   encoded.replace(0, encoded.size() - reader.remaining().size(), prefix);
@@ -108,7 +116,8 @@ std::optional<TabletState> DecodeTabletState(const replication::Snapshot& snapsh
                                              RetryRecords& retry_records,
                                              AttemptRecords& attempt_records) {
   ByteReader reader(snapshot.state);
-  const Timestamp recovery_timestamp = ReadRecoveryTimestamp(reader);
+  const Timestamp recovery_timestamp = ReadTaggedVarint(kRecoveryTag, reader);
+  const uint64_t extended_version = ReadTaggedVarint(kAdditionTag, reader);
   const uint64_t format_version = reader.ReadVarint();
   const auto lifecycle = reader.ReadFixed<TabletLifecycle>();
   if (format_version < kEmbeddedTableFormatVersion || format_version > kSplitFormatVersion ||
@@ -117,7 +126,8 @@ std::optional<TabletState> DecodeTabletState(const replication::Snapshot& snapsh
   }
   TabletState state{.lifecycle = lifecycle,
                     .table = snapshot.common_state,
-                    .recovery_timestamp = recovery_timestamp};
+                    .recovery_timestamp = recovery_timestamp,
+                    .extended_version = extended_version};
   if (format_version == kEmbeddedTableFormatVersion) {
     state.table =
         std::make_shared<const replication::CommonState>(std::string(reader.ReadLengthPrefixed()));

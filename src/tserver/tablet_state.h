@@ -52,6 +52,7 @@ struct TabletState {
   std::shared_ptr<const TabletOrigin> origin;  // Null for a root.
   std::shared_ptr<const AppliedSplit> split;   // Null before kSplit.
   Timestamp recovery_timestamp = 0;            // Of its or an ancestor's last forced recovery.
+  uint64_t extended_version = 0;               // See AlterTabletsRequest.
   std::string_view store_state;                // Points into the snapshot.
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <span>
 
 #include "absl/strings/str_cat.h"
 #include "base/callback_guard.h"
@@ -9,6 +10,7 @@
 #include "client/rows/value_format.h"
 #include "client/table_description.h"
 #include "proto/tserver_read.pb.h"
+#include "schema/addition_record.h"
 
 namespace nyala::client {
 namespace {
@@ -65,6 +67,7 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
     void OnConfirmed(const proto::GetTimestampResponse::TabletResult& result) override {
       ScanPlanner& owner = *std::exchange(planner, nullptr);
       owner.RemoveCall(call_index);
+      if (asks_for_additions) return owner.HandleAdditionRecord(result);
       if (!tablet_index) return owner.HandleTabletSchema(result.schema_version());
       owner.RecordConfirmation(*tablet_index, result);
       owner.DispatchCalls();
@@ -72,10 +75,12 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
 
     ScanPlanner* planner;
     const std::optional<size_t> tablet_index;  // Unset if it only asks for the schema version.
+    bool asks_for_additions = false;
     size_t call_index = planner->calls_.size();
   };
 
   void StartRound() {
+    fence_guard_.reset();
     if (table_.IsDescriptionOutdated()) return AwaitNewerDescription();
     plan_ = {.table = table_.description(), .primary_keys = bounds_.primary_keys};
     has_split_tablet_ = false;
@@ -277,18 +282,70 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
     }
     const MonotonicTime now = context_.scheduler().GetTime();
     const TabletRef tablet = MayMatchOutsideRanges() ? nullptr : FindAnyTablet();
+    const bool has_records = !tablet && plan_.table->recorded_additions_timestamp != 0;
     const Duration master_timeout =
         std::clamp((deadline_ - now) / 2, context_.options().min_retry_delay,
                    context_.options().schema_check_timeout);
     table_.FenceDescription(
-        plan_.timestamp, tablet ? now + master_timeout : deadline_,
-        [weak = weak_from_this(), tablet](const absl::Status& status) {
+        plan_.timestamp, tablet || has_records ? now + master_timeout : deadline_,
+        [weak = weak_from_this(), tablet, has_records](const absl::Status& status) {
           const auto self = weak.lock();
           if (!self) return;
+          if (has_records && IsTransient(status)) return self->AskTabletsForAdditions();
           tablet&& IsTransient(status) ? self->AskTabletForSchema(tablet)
                                        : self->HandleFence(status);
         },
         query_.options.timestamp.has_value());
+  }
+
+  // No version has more ranges than the plan's, unless a tablet of its last ranges has a record of
+  // that. One of them may be unavailable, so the masters are asked meanwhile.
+  void AskTabletsForAdditions() {
+    if (table_.description() != plan_.table) return StartRound();
+    table_.FenceDescription(plan_.timestamp, deadline_,
+                            fence_guard_.emplace().Wrap([this](const absl::Status& status) {
+                              const auto self = shared_from_this();
+                              if (IsTransient(status)) return;  // The timer reports it.
+                              AbandonCalls();
+                              HandleFence(status);
+                            }),
+                            query_.options.timestamp.has_value());
+    const std::span<const KeyRange> ranges = plan_.table->ranges;
+    const schema::PartitionPruner pruner(*plan_.table->schema, plan_.table->partition_schema, {});
+    std::vector<TabletRef> tablets;
+    for (const KeyRange& range :
+         ranges.last(std::min<size_t>(ranges.size(), schema::kAdditionRecordRangeCount))) {
+      const OverlappingTablets listed = table_.ListOverlappingTablets(range, {}, pruner);
+      if (listed.missing_partition_key) {
+        fence_guard_.reset();
+        return LookUp(*listed.missing_partition_key);
+      }
+      for (const TabletHandle handle : listed.handles) {
+        tablets.push_back(listed.range->GetTablet(handle));
+      }
+    }
+    min_fence_ = plan_.timestamp;
+    for (TabletRef& tablet : tablets) {
+      const auto call = std::make_shared<Call>(*this, std::move(tablet), std::nullopt);
+      call->asks_for_additions = true;
+      services_.timestamps.Dispatch(calls_.emplace_back(call));
+    }
+  }
+
+  void HandleAdditionRecord(const proto::GetTimestampResponse::TabletResult& result) {
+    const TableDescription& table = *plan_.table;
+    if (result.extended_version() >= table.version ||
+        result.recovery_timestamp() > table.recorded_additions_timestamp) {
+      AbandonCalls();
+      return table_.description() == plan_.table ? AwaitNewerDescription() : StartRound();
+    }
+    if (result.fenced_timestamp() < plan_.timestamp) {
+      AbandonCalls();
+      return FenceCatalog();
+    }
+    if (!calls_.empty()) return;
+    fence_guard_.reset();
+    has_split_tablet_ ? StartRound() : HandleTabletSchema(result.schema_version());
   }
 
   // Prefers a tablet that has just answered. Null if none is cached.
@@ -413,6 +470,7 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
 
   void AbandonCalls() {
     bulk_guard_.reset();
+    fence_guard_.reset();
     bulk_request_count_ = 0;
     queued_indexes_.clear();
     for (const std::shared_ptr<Call>& call : std::exchange(calls_, {})) call->planner = nullptr;
@@ -444,6 +502,7 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
   std::deque<size_t> queued_indexes_;  // Of the tablets that wait for room in the window.
   size_t bulk_request_count_ = 0;
   std::optional<CallbackGuard> bulk_guard_;
+  std::optional<CallbackGuard> fence_guard_;  // Of the call in AskTabletsForAdditions().
   std::vector<Timestamp> fenced_timestamps_;  // Of `plan_.tablets`.
   Timestamp min_fence_ = 0;                   // As in ConfirmTablets().
 };

@@ -503,6 +503,9 @@ void Catalog::PublishTarget(Table& table, Timestamp timestamp, bool is_drop_prov
   info.set_version(ComputeNextVersion(table));
   info.set_timestamp(timestamp);
   *info.mutable_dropped_ranges() = table.info.dropped_ranges();
+  info.set_records_additions(
+      table.info.records_additions() ||
+      (info.has_rolling_ranges() && feature_level_ >= kRelease06FeatureLevel));
   if (!table.operation->is_drop()) {
     for (const int range_index : ListDroppedRanges(table)) {
       proto::TableInfo::DroppedRange& record = *info.add_dropped_ranges();

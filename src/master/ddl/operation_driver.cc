@@ -70,7 +70,8 @@ void OperationDriver::RunStep() {
       due_times_.try_emplace({table_id, table.GetOldestOperation().request_id()},
                              context_.view.running_time() + context_.options.liveness_timeout);
       running = {table.operation->request_id(), table.operation->stage(),
-                 table.operation->attempt_number(), CreateTask(table)};
+                 table.operation->attempt_number(), CreateTask(table),
+                 std::make_unique<AdditionRecorder>(context_, table)};
     }
     if (running.advance_index > context_.applied_index ||
         (running.task && !running.task->RunStep(table)))
@@ -94,6 +95,9 @@ void OperationDriver::RunStep() {
         continue;
       }
       command.mutable_advance_operation()->set_ends_only_creation(true);
+    } else if (!command.advance_operation().has_refusal() &&
+               !running.addition_recorder->RunStep(table)) {
+      continue;
     }
     running.has_proposed = true;
     running.advance_index = context_.ProposeCommand(std::move(command));

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "master/ddl/addition_recorder.h"
 #include "master/ddl/description_publisher.h"
 #include "master/master_context.h"
 
@@ -38,6 +39,7 @@ class OperationDriver {
     proto::TableOperation::Stage stage = proto::TableOperation::CREATING;
     uint64_t attempt_number = 0;
     std::unique_ptr<StageTask> task;  // Null if only the catalog has work left.
+    std::unique_ptr<AdditionRecorder> addition_recorder;
     bool has_proposed = false;
     LogIndex advance_index = 0;
     LogIndex reassignment_index = 0;

@@ -39,7 +39,8 @@ absl::StatusOr<replication::Snapshot> DeriveSnapshot(ServerContext& context,
       EncodeTabletState({.partition = state->partition,
                          .max_dropped_tablet_id = state->max_dropped_tablet_id,
                          .origin = std::make_shared<TabletOrigin>(origin),
-                         .recovery_timestamp = state->recovery_timestamp},
+                         .recovery_timestamp = state->recovery_timestamp,
+                         .extended_version = state->extended_version},
                         no_records, attempt_records);
   return replication::Snapshot{encoded + store.state, std::move(store.extents), state->table};
 }

@@ -139,6 +139,45 @@ TEST_F(RollingOutageTest, UnfinishedAlterationThatRaisesTheRetentionLosesNoRange
   EXPECT_EQ(client().ScanSorted().value(), Pairs{row});
 }
 
+TEST_F(RollingOutageTest, UnboundedScansNeedNoMaster) {
+  CreateRollingTable();
+  world().RunFor(kRetention + 3 * kInterval);
+  const Pairs rows = {{GetTrueTime(), 1}};
+  const Timestamp timestamp = client().Write(Operation::kInsert, rows).timestamp;
+  TestClient& reader = OpenOtherClient();
+  CrashMasters();
+  ASSERT_THAT(reader.ScanSorted({.timeout = 10s}), IsOk());
+  EXPECT_EQ(reader.ScanSorted({.timeout = 10s}).value(), rows);
+  EXPECT_EQ(reader.ScanSorted({.timestamp = timestamp, .timeout = 10s}).value(), rows);
+}
+
+// The parameter is whether the last range is unavailable during the addition.
+class UnknownRangeTest : public RollingOutageTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(UnknownRangeTest, ScanWithoutMastersFailsRatherThanOmitIt) {
+  TableDefinition definition = DefineHashTable(1);
+  definition.replication_factor = 1;
+  definition.columns[0].type.kind = TypeKind::kTimestamp;
+  definition.range_columns = {"id"};
+  definition.rolling_ranges = {24h, {}, /*ahead_count=*/2};
+  CreateTable(definition);
+  TestClient& reader = OpenOtherClient();
+  simulation::SimulatedNode& server = GetNode(client().ListTablets().back().leader_address);
+  if (GetParam()) server.Crash(simulation::CrashKind::kKill);
+  world().RunFor(3s);
+  const int64_t lower = GetTrueTime() + 240h / 1us;
+  ASSERT_THAT(client().AlterTable({.add_ranges = {MakeRange(lower, lower + 1)}}), IsOk());
+  ASSERT_THAT(client().Write(Operation::kInsert, {{lower, 1}}), IsOk());
+  if (GetParam()) server.Start();
+  world().RunFor(3s);
+  CrashMasters();
+  EXPECT_THAT(reader.ScanSorted({.timeout = 10s}), HasError(absl::StatusCode::kUnavailable, ""));
+  ASSERT_THAT(client().ScanSorted({.timeout = 10s}), IsOk());
+  EXPECT_EQ(client().ScanSorted({.timeout = 10s}).value(), (Pairs{{lower, 1}}));
+}
+
+INSTANTIATE_TEST_SUITE_P(All, UnknownRangeTest, testing::Bool());
+
 class ContinuousDdlTest : public RollingOutageTest {
  protected:
   void RepeatCreation(const std::string& name) {
