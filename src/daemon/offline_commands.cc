@@ -10,6 +10,7 @@
 
 #include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
+#include "absl/strings/str_format.h"
 #include "base/check.h"
 #include "daemon/offline_documents.h"
 #include "daemon/process_resources.h"
@@ -175,7 +176,9 @@ absl::Status ExportReplica(FileSystem& file_system, const OfflineCommand& comman
         absl::StrCat("the tablet was split and has no rows; export tablets ", left_id.value(),
                      " and ", right_id.value(), " instead"));
   }
-  NYALA_RETURN_IF_ERROR(WriteLine(DescribeReplica(tablet, replica.log_end)));
+  Json description = DescribeReplica(tablet, replica.log_end);
+  description["cluster_id"] = absl::StrFormat("%016x", directory.GetClusterId().value());
+  NYALA_RETURN_IF_ERROR(WriteLine(description));
   Json definition = DescribeTable(*tablet.table);
   definition["replication_factor"] = InferReplicationFactor(replica);
   NYALA_RETURN_IF_ERROR(WriteLine(definition));

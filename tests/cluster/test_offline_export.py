@@ -291,6 +291,44 @@ def test_known_issue_export_of_a_rolled_back_replica_fails(source, export_replic
     export_replica(source.lagging_directory, "blob", exit_code=1)
 
 
+@pytest.mark.parametrize("initial_row_count", [0, 2])
+def test_export_fails_if_the_cluster_has_later_writes(tmp_path, run_nyala, initial_row_count):
+    options = LocalClusterOptions(master_count=1, tserver_count=1, memory_limit="64MiB")
+    with LocalCluster(tmp_path / "cluster").start(options) as cluster:
+        (process,) = cluster.list_processes("tserver")
+        ranges = {"range_columns": ["id"], "range_splits": [100]}
+        table = cluster.connect().create_table(
+            "rows", PAYLOAD_SCHEMA, ["id"], replication_factor=1, **ranges
+        )
+        table.upsert([{"id": index} for index in [*range(initial_row_count), 100]])
+        cluster.stop()
+        shutil.copytree(process.data_directory / "current", tmp_path / "current")
+        cluster.start()
+        tablet_id = table.list_tablets()[0]["tablet_id"]
+
+        def run_export(*arguments, exit_code=0):
+            command = ["replica", "export", tmp_path / "current", tablet_id, tmp_path / "a.parquet"]
+            result = run_nyala(
+                *command, "--json", *arguments, masters=cluster.masters, exit_code=exit_code
+            )
+            return json.loads(result.stdout)["has_later_writes"]
+
+        table.upsert([{"id": 101}])  # To the other tablet.
+        assert run_export() is False
+        if initial_row_count:
+            table.delete([{"id": 1}])
+        else:
+            table.insert([{"id": 1}])
+        assert run_export(exit_code=1) is True
+        assert run_export("--include-stale") is True
+
+
+def test_export_is_not_compared_with_another_cluster(source, run_nyala, tmp_path):
+    replica = list_replicas(source.directory)["replicas"][0]
+    command = [replica["directory"], replica["tablet_id"], tmp_path / "rows.parquet"]
+    assert "does not name this cluster" in run_nyala("replica", "export", *command).stdout
+
+
 def test_export_ends_at_a_lost_log_entry(source, copy_directory, export_replica):
     directory = copy_directory(source.directory)
     for path, offset in find_stored_bytes(directory, "current/log/*", source.logged_payloads[1]):

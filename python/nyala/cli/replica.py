@@ -9,9 +9,12 @@ from typing import IO, Any
 
 import click
 
-from nyala.cli.options import json_option
+from nyala.cli.options import certs_dir_option, json_option
 from nyala.cli.output import escape_control_characters, print_json, print_table
 from nyala.cli.rows import format_row_count
+from nyala.client import connect
+from nyala.errors import Error
+from nyala.files.replica_comparison import has_later_writes
 from nyala.files.replica_export import (
     Report,
     count_forced_recoveries,
@@ -102,6 +105,14 @@ def _load_report(context: click.Context, parameter: click.Parameter, file: IO[by
     is_flag=True,
     help="Also export rows that an unreadable write may have changed or deleted.",
 )
+@click.option(
+    "--masters",
+    envvar="NYALA_MASTERS",
+    show_envvar=True,
+    metavar="HOST:PORT,...",
+    help="Fail if this cluster has later writes to the tablet, unless with --include-stale.",
+)
+@certs_dir_option
 @json_option
 def export_rows(
     directory: Path,
@@ -109,6 +120,8 @@ def export_rows(
     path: Path,
     earlier_report: Report | None,
     should_include_stale: bool,
+    masters: str | None,
+    certs_dir: str | None,
     as_json: bool,
 ) -> None:
     """Write the readable rows of one replica to a Parquet file for `nyala table import`.
@@ -123,6 +136,7 @@ def export_rows(
     if path.resolve().is_relative_to(directory.resolve()):
         raise click.ClickException(f"{path} must be outside {directory}, which may be deleted")
     report = export_replica(directory, tablet_id, path, should_include_stale, earlier_report)
+    report |= _compare_with_cluster(report, masters, certs_dir)
     if as_json:
         print_json(report)
     else:
@@ -130,6 +144,21 @@ def export_rows(
             click.echo(escape_control_characters(line))
     if report["skipped_ranges"] or report["missing_entry_count"] or not report["is_log_end_known"]:
         raise click.ClickException(f"{path} was written, but damage may have left rows out of it")
+    if report["has_later_writes"] and not should_include_stale:
+        raise click.ClickException(
+            f"{path} was written, but lacks later writes that the cluster has; export a more "
+            "recent replica, or accept the old rows with --include-stale"
+        )
+
+
+def _compare_with_cluster(report: Report, masters: str | None, certs_dir: str | None) -> Report:
+    if not masters:
+        return {"has_later_writes": None, "comparison_error": "--masters is not set"}
+    try:
+        with connect(masters, certs_dir) as client:
+            return {"has_later_writes": has_later_writes(client, report), "comparison_error": None}
+    except Error as error:
+        return {"has_later_writes": None, "comparison_error": str(error)}
 
 
 @replica.command("delete")
@@ -194,6 +223,10 @@ def _format_report(report: Report, includes_stale: bool) -> Iterator[str]:
         f"Exported {format_row_count(report['row_count'])} of tablet {report['tablet_id']}, as of "
         f"{report['last_time']} (term {report['last_term']}, index {report['last_index']})."
     )
+    if report["has_later_writes"]:
+        yield "The cluster has later writes to the tablet."
+    elif error := report["comparison_error"]:
+        yield f"Other replicas may have later writes. No cluster was compared: {error}."
     if count_forced_recoveries(report):
         yield (
             "A forced recovery has rebuilt the tablet, so a replica from before it may have writes "

@@ -130,6 +130,11 @@ absl::Status OfflineDirectory::ReadManifest(File& file) {
   return absl::OkStatus();
 }
 
+ClusterId OfflineDirectory::GetClusterId() {
+  const auto& identity = log_.replay.server().identity;
+  return ClusterId(identity ? identity->cluster_id() : 0);
+}
+
 std::set<TabletId> OfflineDirectory::ListTabletIds() {
   std::set<TabletId> tablet_ids;
   for (const auto& [id, replica] : log_.replay.replicas()) tablet_ids.insert(id);

@@ -44,6 +44,8 @@ class OfflineDirectory {
   // Reads all intact log records into memory. Refuses a master's directory.
   static absl::StatusOr<OfflineDirectory> Open(FileSystem& file_system, const std::string& path);
 
+  ClusterId GetClusterId();  // 0 if unknown.
+
   // Includes the tablets whose checkpoints are lost.
   std::set<TabletId> ListTabletIds();
 
