@@ -17,6 +17,10 @@ constexpr uint64_t kWriteBytes = 1 * kMiB;  // Smaller slices share a write.
 constexpr uint64_t kHorizonDivisor = 4;
 // The writes wait for the source's counter this long, or twice as long as its last call has taken.
 constexpr Duration kMinCounterWait = 500ms;
+// The progress has spans only while the stream is this far behind its target, and only this many
+// bytes of them, since each report is an entry in the catalog's log.
+constexpr Duration kMinLagForSpans = 5s;
+constexpr size_t kMaxSpanBytes = 128 * kKiB;
 
 Timestamp GetRowTimestamp(const ColumnBatch& batch, uint32_t row_index) {
   const schema::ColumnData& column = batch.columns()[batch.columns().size() - 2];
@@ -42,6 +46,24 @@ bool HasReplacedRange(const TableDescription& table, Timestamp timestamp) {
     later_ranges.push_back(drop->range);
   }
   return false;
+}
+
+// The spans of `cursor`, without what they have passed after `target`.
+void CopySpans(const ChangeCursor& cursor, Timestamp target, proto::StandbyProgress& progress) {
+  progress.clear_resume_spans();
+  size_t byte_count = 0;
+  proto::ChangeCursor merged = cursor.log().MergeUpdates();
+  for (proto::ChangeCursor::Span& span : *merged.mutable_spans()) {
+    proto::ChangePosition& position = *span.mutable_position();
+    position.set_window_end(std::min(position.window_end(), target));
+    if (position.timestamp() >= target) {
+      position.Clear();
+      position.set_timestamp(target);
+    }
+    byte_count += span.ByteSizeLong();
+    if (byte_count > kMaxSpanBytes) return;
+    *progress.add_resume_spans() = std::move(span);
+  }
 }
 
 // The next session's stream has only the rows of the new range.
@@ -70,10 +92,11 @@ void ChangeApplier::OpenStream() {
   start.set_consumer_count(1);
   start.set_start_timestamp(session_.state().start_timestamp());
   // A replaced range may cause a rollback or an early drop, which undo written changes.
-  is_resumed_ = progress_.resume_timestamp() != 0 &&
+  is_resumed_ = (progress_.resume_timestamp() != 0 || !progress_.resume_spans().empty()) &&
                 !HasReplacedRange(*source_.table->GetDescription(), progress_.source_timestamp());
-  start.set_resolved_timestamp(is_resumed_ ? progress_.resume_timestamp()
-                                           : progress_.source_timestamp());
+  start.set_resolved_timestamp(
+      std::max(is_resumed_ ? progress_.resume_timestamp() : 0, progress_.source_timestamp()));
+  if (is_resumed_) *start.mutable_spans() = progress_.resume_spans();
   start.set_drop_timestamp(progress_.source_timestamp());
   *start.mutable_received_versions() = progress_.received_versions();
   const ChangeCursor cursor(client::CursorLog::AppendUpdate(nullptr, std::move(start)));
@@ -147,7 +170,7 @@ void ChangeApplier::Advance() {
   if (held_bytes_ >= options_.max_held_bytes / kHorizonDivisor) has_horizon_ = true;
   stream_->SetHorizon(has_horizon_ && !has_round_ended_ ? std::optional(target_) : std::nullopt);
   if (!is_busy_) WriteReadyRows();
-  UpdateResumeTimestamp();
+  UpdateResumePosition();
   if (!is_busy_ && is_round_ending && !session_.HasWrites()) EndRound();
   if (!is_reading_ && !next_batch_ && ready_slices_.empty() && !session_.IsWriteWindowFull() &&
       held_bytes_ < options_.max_held_bytes) {
@@ -268,6 +291,7 @@ void ChangeApplier::AcceptRows(ChangeBatch batch) {
     progress_.clear_error();
   }
   resolved_timestamp_ = resolved_timestamp;
+  cursor_ = batch.cursor;
   *progress_.mutable_received_versions() = batch.cursor.log().last_update().received_versions();
   RowSlice slice = RowSlice::SelectAllRows(RowSlice::Kind::kChanges, std::move(batch.columns),
                                            std::move(batch.rows));
@@ -313,21 +337,29 @@ void ChangeApplier::WriteReadyRows() {
     slices.push_back(std::move(slice));
     if (byte_count < kWriteBytes && !is_last) continue;
     byte_count = 0;
-    const auto entry = write_start_timestamps_.insert(sent_timestamp_);
+    const auto entry = write_start_prefixes_.insert(write_start_prefixes_.end(), sent_prefix_);
     // A range that overlaps a pending drop, and was dropped in turn, never reaches the standby.
     session_.WriteRows(std::exchange(slices, {}), session_.GetSourceColumnIds(),
                        /*skips_missing_ranges=*/!pending_drops_.empty(), [this, entry] {
-                         write_start_timestamps_.erase(entry);
+                         write_start_prefixes_.erase(entry);
                          Advance();
                        });
   }
-  sent_timestamp_ = std::min(resolved_timestamp_, target_);
+  sent_prefix_ = {cursor_, target_};
 }
 
-void ChangeApplier::UpdateResumeTimestamp() {
-  const Timestamp timestamp =
-      write_start_timestamps_.empty() ? sent_timestamp_ : *write_start_timestamps_.begin();
+void ChangeApplier::UpdateResumePosition() {
+  const auto& [cursor, target] =
+      write_start_prefixes_.empty() ? sent_prefix_ : write_start_prefixes_.front();
+  if (!cursor) return;
+  const Timestamp timestamp = std::min(cursor->GetResolvedTimestamp(), target);
   if (timestamp > progress_.source_timestamp()) progress_.set_resume_timestamp(timestamp);
+  const MonotonicTime now = source_.runtime.clock.GetMonotonicTime();
+  if (now < next_span_update_time_) return;
+  next_span_update_time_ = now + options_.report_interval;
+  if (!progress_.resume_spans().empty() || Duration(target - timestamp) >= kMinLagForSpans) {
+    CopySpans(*cursor, target, progress_);
+  }
 }
 
 // The counter shows that the round's changes continue those of the last checkpoint.

@@ -2,9 +2,9 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <memory>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "runtime/executor.h"
@@ -38,6 +38,12 @@ class ChangeApplier {
   // Of the call that precedes a checkpoint. The answer to an overdue one permits none.
   enum class CounterCall { kNone, kAwaited, kOverdue };
 
+  // The stream's changes up to `cursor`, except those after `target`.
+  struct StreamPrefix {
+    std::optional<ChangeCursor> cursor;
+    Timestamp target = 0;
+  };
+
   void OpenStream();
   void ReopenStreamLater();
   void ReadBatch();
@@ -58,7 +64,7 @@ class ChangeApplier {
   // Moves the rows up to the target from `slice` to `ready_slices_`.
   void ReleaseRows(RowSlice& slice);
   void WriteReadyRows();
-  void UpdateResumeTimestamp();
+  void UpdateResumePosition();
   void EndRound();
   void FinishCounterCall(MonotonicTime start_time, const absl::Status& status);
   void SkipCheckpoint();
@@ -90,7 +96,8 @@ class ChangeApplier {
   Duration counter_latency_{};
   Timer counter_timer_{source_.runtime.executor};
 
-  Timestamp target_ = 0;  // The standby has no later change.
+  Timestamp target_ = 0;                // The standby has no later change.
+  std::optional<ChangeCursor> cursor_;  // After the last accepted batch.
   Timestamp resolved_timestamp_ = 0;
   bool has_round_ended_ = false;
   bool has_horizon_ = false;  // For the rest of the round, the stream stops at the target.
@@ -99,8 +106,9 @@ class ChangeApplier {
   uint64_t held_bytes_ = 0;
   Timestamp max_held_timestamp_ = 0;
   std::vector<RowSlice> ready_slices_;
-  Timestamp sent_timestamp_ = 0;  // Every change up to it is written, or in a write in progress.
-  std::multiset<Timestamp> write_start_timestamps_;  // Its value before each write in progress.
+  StreamPrefix sent_prefix_;                      // It is written, or in a write in progress.
+  std::list<StreamPrefix> write_start_prefixes_;  // Its value before each write in progress.
+  MonotonicTime next_span_update_time_;
 };
 
 }  // namespace nyala::standby

@@ -131,7 +131,10 @@ absl::Status PlanStandbyState(const Catalog& catalog, const proto::AlterTableReq
         state.mutable_progress()->clear_source_masters();
       }
       // The promotion's rollback undoes the changes after the checkpoint.
-      if (state.is_promoting()) state.mutable_progress()->clear_resume_timestamp();
+      if (state.is_promoting()) {
+        state.mutable_progress()->clear_resume_timestamp();
+        state.mutable_progress()->clear_resume_spans();
+      }
     } else if (!state.has_progress()) {
       *state.mutable_progress() = target.standby().progress();
     }

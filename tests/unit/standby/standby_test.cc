@@ -500,6 +500,29 @@ TEST_P(CatchUpTest, ResumesAfterACrashUnlessAPromotionHasBegun) {
   EXPECT_EQ(ScanStandby(), expected);
 }
 
+// One batch has one timestamp, so no tablet's position advances before the end.
+TEST_P(CatchUpTest, ResumesBeforeAnyTabletHasAdvanced) {
+  constexpr int64_t kRowCount = 20'000;
+  const bool has_promotion = GetParam();
+  StartReplication(DefineHashTable(2), {});
+  replicator().Crash(CrashKind::kKill);
+  WriteSource(MakePairs(0, kRowCount, 1));
+  sites_.world().RunFor(10s);
+  replicator().Start();
+  ASSERT_TRUE(sites_.world().RunUntil([&] { return CountSentRows() > kRowCount * 3 / 4; }, 5min));
+  replicator().Crash(CrashKind::kKill);
+  if (has_promotion) {
+    for (Duration duration = 1ms; ScanStandby().size() > kRowCount / 2; duration += 5ms) {
+      ASSERT_FALSE(sites_.RunPromotionFor({"events", /*is_source_lost=*/true}, duration));
+    }
+  }
+  const int64_t row_count = CountSentRows();
+  replicator().Start();
+  ASSERT_THAT(sites_.Promote({.table_name = "events", .timeout = 5min}), IsOk());
+  EXPECT_EQ(CountSentRows() - row_count < kRowCount / 2, !has_promotion);
+  EXPECT_EQ(ScanStandby(), MakePairs(0, kRowCount, 1));
+}
+
 INSTANTIATE_TEST_SUITE_P(All, CatchUpTest, testing::Bool());
 
 class StandbyRecoveryTest : public StandbyTest {
