@@ -17,6 +17,11 @@ constexpr uint64_t kWriteBytes = 1 * kMiB;  // Smaller slices share a write.
 constexpr uint64_t kHorizonDivisor = 4;
 // The writes wait for the source's counter this long, or twice as long as its last call has taken.
 constexpr Duration kMinCounterWait = 500ms;
+// The resolved timestamp stands still if it has not risen for this long, and for this many times
+// its last interval. A stream with many tablets has long intervals, and must still reach its
+// targets.
+constexpr Duration kMinStallDuration = 1s;
+constexpr int kStallIntervalCount = 4;
 // The progress has spans only while the stream is this far behind its target, and only this many
 // bytes of them, since each report is an entry in the catalog's log.
 constexpr Duration kMinLagForSpans = 5s;
@@ -104,6 +109,7 @@ void ChangeApplier::OpenStream() {
       *source_.table, {.cursor = cursor.Encode(), .timeout = options_.call_timeout},
       failures_.Then([this](std::shared_ptr<client::ChangeSource> stream) {
         stream_ = std::move(stream);
+        resolution_time_ = source_.runtime.clock.GetMonotonicTime();
         Advance();
       }));
 }
@@ -167,6 +173,7 @@ void ChangeApplier::Advance() {
     RaiseTarget(max_held_timestamp_);
     if (!ListReplacedRanges().empty()) return RestartWithEarlyDrop();
   }
+  if (!is_busy_ && !is_round_ending) ReleaseRowsOfStalledRound();
   if (held_bytes_ >= options_.max_held_bytes / kHorizonDivisor) has_horizon_ = true;
   stream_->SetHorizon(has_horizon_ && !has_round_ended_ ? std::optional(target_) : std::nullopt);
   if (!is_busy_) WriteReadyRows();
@@ -175,6 +182,18 @@ void ChangeApplier::Advance() {
   if (!is_reading_ && !next_batch_ && ready_slices_.empty() && !session_.IsWriteWindowFull() &&
       held_bytes_ < options_.max_held_bytes) {
     ReadBatch();
+  }
+}
+
+// The resolved timestamp needs every tablet, and the masters if the ranges have gaps. Rows do not.
+void ChangeApplier::ReleaseRowsOfStalledRound() {
+  if (held_slices_.empty() || !ListReplacedRanges().empty()) return;
+  const MonotonicTime stall_time =
+      resolution_time_ + std::max(kMinStallDuration, kStallIntervalCount * resolution_interval_);
+  if (source_.runtime.clock.GetMonotonicTime() >= stall_time) {
+    RaiseTarget(max_held_timestamp_);
+  } else if (!stall_timer_.is_pending()) {
+    stall_timer_.Start(stall_time, [this] { Advance(); });
   }
 }
 
@@ -289,6 +308,11 @@ void ChangeApplier::AcceptRows(ChangeBatch batch) {
   if (batch.rows.row_count() != 0 ||
       resolved_timestamp > std::max(resolved_timestamp_, progress_.source_timestamp())) {
     progress_.clear_error();
+  }
+  if (resolved_timestamp > resolved_timestamp_) {
+    const MonotonicTime now = source_.runtime.clock.GetMonotonicTime();
+    resolution_interval_ = now - std::exchange(resolution_time_, now);
+    stall_timer_.Cancel();
   }
   resolved_timestamp_ = resolved_timestamp;
   cursor_ = batch.cursor;

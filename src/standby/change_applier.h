@@ -17,7 +17,8 @@ namespace nyala::standby {
 // A round has a *target*, a timestamp of the source. It writes the changes up to the target, and
 // holds the later ones. Once the stream has resolved the target and the writes have ended, a
 // snapshot of the standby equals the source's at the target, and the two timestamps are a
-// *checkpoint*. A round ends without one while the source's masters do not answer.
+// *checkpoint*. A round ends without one while the source's masters do not answer. While the
+// resolved timestamp stands still, the target follows the received changes.
 //
 // A drop of a range is *pending* until a checkpoint at or after it, and is committed together with
 // that. Until then the previous checkpoint needs the range.
@@ -49,6 +50,7 @@ class ChangeApplier {
   void ReadBatch();
   void HandleStreamFailure(const absl::Status& status);
   void Advance();
+  void ReleaseRowsOfStalledRound();
   // For the first batch: whether the source has replaced ranges only with its last drop.
   bool CanEndRoundAtLastDrop() const;
   // Returns whether the rows of `next_batch_` may follow.
@@ -99,6 +101,9 @@ class ChangeApplier {
   Timestamp target_ = 0;                // The standby has no later change.
   std::optional<ChangeCursor> cursor_;  // After the last accepted batch.
   Timestamp resolved_timestamp_ = 0;
+  MonotonicTime resolution_time_;   // When that last rose.
+  Duration resolution_interval_{};  // Since the rise before.
+  Timer stall_timer_{source_.runtime.executor};
   bool has_round_ended_ = false;
   bool has_horizon_ = false;  // For the rest of the round, the stream stops at the target.
   bool is_busy_ = false;      // With a checkpoint or an alteration, so nothing may be written.

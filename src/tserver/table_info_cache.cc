@@ -1,9 +1,11 @@
 #include "tserver/table_info_cache.h"
 
+#include <algorithm>
 #include <memory>
 #include <utility>
 
 #include "absl/container/flat_hash_set.h"
+#include "absl/functional/function_ref.h"
 #include "base/check.h"
 #include "base/coding.h"
 #include "runtime/scheduler.h"
@@ -16,6 +18,24 @@ constexpr Duration kCleanupInterval = 30s;
 constexpr Duration kRetryDelay = 1min;
 // Each write replaces the whole file, so the pause after it limits their rate to 1 MB/s.
 constexpr Duration kPausePerByte = 1us;
+
+// Returns whether `info` had a schema that `should_omit` accepts.
+bool OmitSchema(proto::TableInfo& info,
+                absl::FunctionRef<bool(const schema::Schema&)> should_omit) {
+  if (info.schema().empty()) return false;
+  const absl::StatusOr<schema::SchemaRef> schema = schema::Schema::Decode(info.schema());
+  if (!schema.ok() || !should_omit(**schema)) return false;
+  info.set_omitted_schema_version((*schema)->version());
+  // clear_schema() would keep the memory.
+  const std::unique_ptr<std::string> bytes(info.release_schema());
+  return true;
+}
+
+bool HasDefault(const schema::Schema& schema) {
+  return std::ranges::any_of(schema.columns(), [](const schema::Column& column) {
+    return column.default_bytes.has_value();
+  });
+}
 
 }  // namespace
 
@@ -31,6 +51,8 @@ TableInfoCache::TableInfoCache(const Runtime& runtime, std::string directory,
     is_file_outdated_ = true;
   }
   ScheduleCleanup();
+  // The file of an earlier release may have defaults.
+  if (!tables_.empty()) StartFileWrite();
 }
 
 void TableInfoCache::ScheduleCleanup() {
@@ -99,6 +121,7 @@ bool TableInfoCache::InsertTable(std::string_view encoded_info) {
     }
     RemoveTable(table_id);
   }
+  is_file_outdated_ |= OmitSchema(info, HasDefault);
   byte_count_ += info.ByteSizeLong();
   tables_by_id_[table_id] = tables_.insert(tables_.end(), std::move(info));
   EnforceSizeLimit();
@@ -107,13 +130,8 @@ bool TableInfoCache::InsertTable(std::string_view encoded_info) {
 
 void TableInfoCache::EnforceSizeLimit() {
   for (auto info = tables_.begin(); info != tables_.end() && byte_count_ > kMaxBytes; ++info) {
-    if (info->schema().empty()) continue;
-    const absl::StatusOr<schema::SchemaRef> schema = schema::Schema::Decode(info->schema());
-    if (!schema.ok()) continue;
     byte_count_ -= info->ByteSizeLong();
-    info->set_omitted_schema_version((*schema)->version());
-    // clear_schema() would keep the memory.
-    const std::unique_ptr<std::string> bytes(info->release_schema());
+    OmitSchema(*info, [](const schema::Schema& /*schema*/) { return true; });
     byte_count_ += info->ByteSizeLong();
   }
   while (byte_count_ > kMaxBytes) RemoveTable(tables_.front().table_id());

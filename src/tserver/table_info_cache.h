@@ -22,6 +22,7 @@ namespace nyala::tserver {
 
 // Keeps the latest version of each table. Above its size limit it omits the schemas, which the
 // tablets have too, and only then forgets tables. Both begin with the least recently altered one.
+// It always omits a schema with a default value, which must not outlast a purge of its column.
 // A file keeps the cache across restarts. It may be outdated or lost, which costs only
 // availability: a tablet accepts a description only if it has the same schema version.
 class TableInfoCache {

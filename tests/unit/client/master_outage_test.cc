@@ -114,6 +114,25 @@ TEST_F(MasterOutageTest, NewLeaderSendsTheDescriptionOfAReusedColumnName) {
   EXPECT_EQ(*rows, (Pairs{{1, 5}, {2, 6}}));
 }
 
+// A server may miss the drop of the column, and a purge does not rewrite the file.
+TEST_F(MasterOutageTest, DescriptionsOnDiskHaveNoDefault) {
+  TestClient& writer = OpenOtherClient();
+  Column column = MakeColumn("note");
+  column.type.kind = TypeKind::kString;
+  column.default_bytes = "secret";
+  ASSERT_THAT(client().AlterTable({.columns = {.add_columns = {column}}}), IsOk());
+  RestartTabletServers(/*keeps_descriptions=*/true);
+  for (int index = 0; index < 5; ++index) {
+    FileSystem& disk = GetNode("tserver" + std::to_string(index)).disk();
+    const std::unique_ptr<File> file = disk.OpenFile(kDescriptionPath, OpenMode::kReadOnly).value();
+    std::string bytes(file->GetSize().value(), '\0');
+    ASSERT_THAT(file->Read(0, bytes), IsOk());
+    EXPECT_EQ(bytes.find("secret"), std::string::npos);
+  }
+  CrashMasters();
+  EXPECT_EQ(writer.GetRows({1}, 3s).value().rows[0]->back(), Value(std::string("secret")));
+}
+
 TEST_F(MasterOutageTest, LargeSchemasOfOtherTablesEvictNoDescription) {
   TestClient& writer = OpenOtherClient();
   ASSERT_THAT(client().AlterTable({.columns = {.add_columns = {MakeColumn("extra")}}}), IsOk());

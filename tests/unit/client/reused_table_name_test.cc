@@ -65,7 +65,8 @@ TEST_F(ReusedTableNameTest, RenameThatWaitsForAnotherTableStopsNoRollingRange) {
 class RollingTableRenameTest : public SimulatedClusterFixture {
  protected:
   // `alteration` times out, because the table that had the name "events" is unavailable.
-  void AlterDuringOutage(const TableAlteration& alteration, std::optional<Duration> retention = 1h) {
+  void AlterDuringOutage(const TableAlteration& alteration,
+                         std::optional<Duration> retention = 1h) {
     CreateTable(DefineHashTable(), {{1, 1}});
     ASSERT_THAT(client().AlterTable({.new_name = "old_events"}), IsOk());
     const std::vector<std::string> voters = LocateId(1).voter_addresses;

@@ -803,6 +803,40 @@ TEST_F(StandbyTest, RowsArriveWhileTheSourceLacksItsMasters) {
   EXPECT_EQ(ScanStandby(), MakePairs(0, 300));
 }
 
+// The parameter is whether a tablet is unavailable, or the masters.
+class StalledStreamTest : public StandbyTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(StalledStreamTest, RowsArriveWhileTheResolvedTimestampStandsStill) {
+  TableDefinition definition = DefineRangeTable();
+  definition.hash_columns.clear();
+  definition.hash_bucket_count = 0;
+  definition.replication_factor = 1;
+  StartReplication(definition, MakePairs(0, 10));
+  const auto tablets = sites_.Run<absl::StatusOr<std::vector<TabletLocation>>>(
+      [&](auto on_done) { sites_.source().core->ListTablets(*source_, 60s, on_done); });
+  const std::string& address = tablets->back().leader_address;
+  ASSERT_NE(address, tablets->front().leader_address);
+  std::vector<SimulatedNode*> nodes = sites_.source().servers;
+  if (GetParam()) {
+    std::erase_if(nodes, [&](SimulatedNode* node) { return !address.starts_with(node->name()); });
+  } else {
+    nodes.resize(2);
+  }
+  for (SimulatedNode* node : nodes) node->Crash(CrashKind::kKill);
+  sites_.world().RunFor(500ms);
+  for (int row_count = 20; row_count <= 90; row_count += 10) {
+    WriteSource(MakePairs(row_count - 10, row_count));
+    sites_.world().RunFor(2s);
+    ASSERT_EQ(ScanStandby(), MakePairs(0, row_count));
+  }
+  for (SimulatedNode* node : nodes) node->Start();
+  ASSERT_TRUE(sites_.WaitForCheckpoints());
+  ASSERT_THAT(sites_.Promote({.table_name = "events", .is_source_lost = true}), IsOk());
+  EXPECT_EQ(ScanStandby(), MakePairs(0, 90));
+}
+
+INSTANTIATE_TEST_SUITE_P(All, StalledStreamTest, testing::Bool());
+
 // A tablet server of release 0.4.0 gives such a batch for every delete.
 TEST_F(StandbyTest, ScanOfChangesRefusesADeleteWithoutAVersion) {
   TableDefinition definition = DefineHashTable();

@@ -1,0 +1,23 @@
+# Without masters, a scan of a rolling table needed bounds on both sides
+
+**Found** by an independent model tester, with `rolling_table_unreadable_without_masters`.
+
+**Cause.** A scan that may match keys outside the cached ranges must know that no range was added there, and only the masters knew.
+
+**No fix is free.** A client that is cut off from the masters reaches only the tablets that it knows. So one of those must learn of an addition before it is visible, and the addition depends on that tablet.
+
+| Rejected without a trial | Why |
+|---|---|
+| Trust the cached ranges up to their last bound | Other clients may write rows of the future. |
+| A promise of the masters to add nothing for a while | It rests on clocks, and delays a user's addition. |
+| A record in one fixed tablet | Its failure would stop the rolling ranges. |
+| A record in any tablet of the table | The client would need all of them, which may be 100,000. |
+
+**Fix.** From feature level 5, any one tablet of the last four ranges logs the table's version before a later one with new ranges is published. If no master answers, the scan fences all of those tablets, and goes on unless one
+has logged the cached version or a later one, is dropped, or was rebuilt by a forced recovery since. The publication follows that tablet's clock, so the scan is repeatable.
+
+**Tests.** `RollingOutageTest.UnboundedScansNeedNoMaster` and `UnknownRangeTest`.
+
+**Cost.** One more commit for each addition. If no tablet of the last four ranges has a majority, the table gets no range until one has. Without masters, each such scan first waits for them, as a scan for tokens does.
+
+**Remains.** Tables that never had rolling ranges keep their additions independent of their tablets, and so still need a master for such scans. So does a client that has missed the last addition or expiry, which it learns within a minute.
