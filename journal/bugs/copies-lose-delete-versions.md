@@ -38,3 +38,22 @@ written after it meets the tombstone as if that had arrived first.
 information is not in it. The import says so for Parquet. It cannot for a text file that has lost its sidecar.
 
 **Tests.** `tests/python/test_exported_tombstones.py`, and `test_mirror_of_changes_ignores_the_same_replays_as_its_source`.
+
+## The later refusal
+
+A notice did not stop a script. A table with a version column now refuses a file that is recognizably an export without its tombstones, unless
+`--tombstones none` is given.
+
+| Format | How an export is known |
+|---|---|
+| Parquet | It has the table's definition, but no list of tombstones |
+| JSON Lines | Its first line ends with a space and a tab, which JSON parsers skip |
+| CSV | Its header has exactly the table's columns, all in quotes |
+
+CSV has no bytes that every reader skips: Python's `csv` module returns a blank line as a row, and a comment is no CSV at all. So a file of pyarrow
+or R with those columns is refused too, and needs the option. Refusing every file without tombstones was rejected, since a feed of new rows is the
+main use of such a table.
+
+**No fix exists** for a copy that a program makes from a scan. The target gets the same upserts as from a program whose source never had a delete.
+
+**Test.** `test_export_without_its_sidecar_is_refused` replaces the expected failure.

@@ -1,8 +1,9 @@
 """The connection to a cluster: DDL and administration."""
 
 import os
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import timedelta
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
 
 import pyarrow as pa
@@ -26,6 +27,7 @@ from nyala.scan import Scan
 from nyala.table import Table
 
 if TYPE_CHECKING:
+    from nyala.flight.worker_pool import WorkerPool
     from nyala.sql.database import Databases
 
 
@@ -49,7 +51,10 @@ def connect(
     if as_user == "":
         raise InvalidArgument("as_user must not be empty")
     addresses = ",".join(list_names(masters))
-    return Client(_native.Client.connect(addresses, os.fspath(certs_dir), as_user or ""))
+    native = _native.Client.connect(addresses, os.fspath(certs_dir), as_user or "")
+    return Client(
+        native, (addresses, str(Path(certs_dir).absolute()) if certs_dir else "", as_user)
+    )
 
 
 def _encode_privilege(privilege: str) -> int:
@@ -65,8 +70,11 @@ class Client:
     or not at all.
     """
 
-    def __init__(self, native: _native.Client) -> None:
+    def __init__(self, native: _native.Client, arguments: tuple[str, str, str | None]) -> None:
         self._native = native
+        self._connect_arguments = arguments
+        self._is_closed = False
+        self._sql_workers: WorkerPool | None = None
         self._sql_databases: Databases | None = None
 
     def __enter__(self) -> Self:
@@ -78,7 +86,8 @@ class Client:
     def close(self) -> None:
         """Ends every call in progress, and every later one, with an error."""
         self._native.close()
-        self._sql_databases = None
+        self._is_closed = True
+        self._sql_databases = self._sql_workers = None
 
     def create_table(
         self,
@@ -166,10 +175,24 @@ class Client:
         The default covers every write acknowledged before the call. The servers evaluate filters,
         aggregates and top rows where they can, and "EXPLAIN SELECT ..." shows which.
         """
-        from nyala.sql import open_result
+        from nyala.sql import may_overflow_stack, open_result
 
-        schema, batches = open_result(self, statement, timestamp)
+        if may_overflow_stack(statement):
+            schema, batches = self._open_result_in_worker(statement, timestamp)
+        else:
+            schema, batches = open_result(self, statement, timestamp)
         return pa.RecordBatchReader.from_batches(schema, FinalErrorIterator(iter(batches)))
+
+    def _open_result_in_worker(
+        self, statement: str, timestamp: int | None
+    ) -> tuple[pa.Schema, Iterator[pa.RecordBatch]]:
+        """A crash of DuckDB then fails only the statement."""
+        from nyala.flight.worker_pool import WorkerPool
+
+        self.list_tables()  # Fails after close(), and in a forked child.
+        workers = self._sql_workers = self._sql_workers or WorkerPool(*self._connect_arguments)
+        *_, user_name = self._connect_arguments
+        return workers.open_result(statement, lambda: self._is_closed, user_name, timestamp)
 
     def open_scan_token(self, token: bytes, timeout: float = DEFAULT_TIMEOUT) -> Scan:
         """Opens one part of a scan that `Scan.to_tokens()` split, in this or another process."""

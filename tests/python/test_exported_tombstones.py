@@ -46,25 +46,23 @@ def test_replay_revives_no_row_of_a_copy(run_nyala, client, source, copy, tmp_pa
         assert table.get({"id": 1}) is not None
 
 
-def import_export_without_its_sidecar(run_nyala, source, copy, tmp_path):
-    run_nyala("table", "export", source.name, tmp_path / "rows.csv")
-    (tmp_path / "rows.csv").rename(tmp_path / "moved.csv")
-    return run_nyala("table", "import", copy.name, tmp_path / "moved.csv").stderr
-
-
-def test_import_without_tombstones_says_so(run_nyala, source, copy, tmp_path):
-    assert "has no tombstones" in import_export_without_its_sidecar(
-        run_nyala, source, copy, tmp_path
-    )
-    arguments = (tmp_path / "moved.csv", "--upsert", "--tombstones", "none")
-    assert "tombstones" not in run_nyala("table", "import", copy.name, *arguments).stderr
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A new file has the same bytes")
-def test_known_issue_export_without_its_sidecar_keeps_deletes(run_nyala, source, copy, tmp_path):
-    import_export_without_its_sidecar(run_nyala, source, copy, tmp_path)
-    copy.upsert(ROWS)
+@pytest.mark.parametrize("suffix", [".csv", ".tsv.gz", ".jsonl"])
+def test_export_without_its_sidecar_is_refused(run_nyala, source, copy, tmp_path, suffix):
+    run_nyala("table", "export", source.name, tmp_path / f"rows{suffix}")
+    path = (tmp_path / f"rows{suffix}").rename(tmp_path / f"moved{suffix}")
+    assert "has no tombstones" in run_nyala("table", "import", copy.name, path, exit_code=1).stderr
+    assert list_rows(copy) == []
+    message = run_nyala("table", "import", copy.name, path, "--tombstones", "none").stderr
+    assert "tombstones" not in message
     assert list_rows(copy) == LIVE_ROWS
+
+
+@pytest.mark.parametrize(
+    ("name", "text"), [("new.csv", "id,count,name\n1,2,a\n"), ("new.jsonl", '{"id":1,"count":2}\n')]
+)
+def test_import_without_tombstones_says_so(run_nyala, copy, tmp_path, name, text):
+    (tmp_path / name).write_text(text)
+    assert "has no tombstones" in run_nyala("table", "import", copy.name, tmp_path / name).stderr
 
 
 def test_created_copy_of_an_empty_table_converts_tombstones(
@@ -144,7 +142,7 @@ def test_import_reports_tombstones_that_it_cannot_store(run_nyala, source, copy,
     assert list_rows(copy) == []
 
     pq.write_table(pq.read_table(path), path)
-    assert "has no tombstones" in run_nyala("table", "import", copy.name, path).stderr
+    assert "has no tombstones" in run_nyala("table", "import", copy.name, path, exit_code=1).stderr
 
 
 def test_empty_export_in_a_directory_keeps_its_tombstones(run_nyala, source, copy, tmp_path):
@@ -167,7 +165,7 @@ def test_sidecar_is_no_data_file(run_nyala, source, copy, tmp_path, pattern):
 def test_import_reports_the_sidecar_of_a_renamed_file(run_nyala, source, copy, tmp_path):
     run_nyala("table", "export", source.name, tmp_path / "rows.csv")
     (tmp_path / "rows.csv").rename(tmp_path / "other.csv")
-    message = run_nyala("table", "import", copy.name, tmp_path).stderr
+    message = run_nyala("table", "import", copy.name, tmp_path, exit_code=1).stderr
     assert "_rows.csv.tombstones belongs to no imported file" in message
 
 

@@ -2,12 +2,14 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 import sys
 import time
 from pathlib import Path
 
+import duckdb
 import pyarrow as pa
 import pytest
 from pyarrow import flight
@@ -15,13 +17,14 @@ from pyarrow import flight
 import nyala
 from nyala.flight import worker_pool
 from nyala.flight.messages import create_message, pack_message
-from nyala.sql import serial_attempt
+from nyala.sql import arrow_export, serial_attempt
 from nyala.sql.preparation import describe_statement
 
 TARGET = "(current_setting('temp_directory') || '/client_file.csv')"
 EXPORT = f"'EXPORT DATABASE ''' || {TARGET} || ''''"
 PIVOT = "PIVOT (SELECT 1 AS bucket) ON bucket"
-DEEP_VARIANT_QUERY = "SELECT (repeat('[', 200000) || repeat(']', 200000))::JSON::VARIANT"
+DEEP_JSON = "(repeat('[', 200000) || repeat(']', 200000))"
+DEEP_VARIANT_QUERY = f"SELECT {DEEP_JSON}::JSON::VARIANT"
 INTERNAL_ERROR_QUERY = """
 SELECT count_if(a.value NOT IN (
            SELECT value FROM {0} WHERE id IN (SELECT value::DOUBLE FROM {0} WHERE id IN (-1, 1)))),
@@ -120,20 +123,55 @@ def test_semicolons_and_comments_do_not_change_result(client, template, query):
     assert describe_statement(client, template.format(query))[0] == expected.schema
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB overflows its caller's stack")
-def test_known_issue_deep_variant_does_not_crash_caller(shared_cluster):
+def test_deeply_nested_value_does_not_crash_caller(shared_cluster):
+    statements = [DEEP_VARIANT_QUERY, f"SELECT JSON_CONTAINS ({DEEP_JSON}, {DEEP_JSON})"]
     program = f"""
 import contextlib, resource, sys, nyala
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-with nyala.connect(sys.argv[1]) as client, contextlib.suppress(nyala.Error):
-    print("connected", flush=True)
-    client.sql({DEEP_VARIANT_QUERY!r}).read_all()
+with nyala.connect(sys.argv[1]) as client:
+    for statement in {statements!r}:
+        with contextlib.suppress(nyala.Error):
+            client.sql(statement).read_all()
+    print(client.sql("SELECT '[7]'::JSON::VARIANT").read_all()[0][0])
 """
     command = [sys.executable, "-c", program, shared_cluster.masters]
     process = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
-    if process.stdout != "connected\n" or process.returncode not in (0, -signal.SIGSEGV):
-        pytest.fail(f"unexpected exit status {process.returncode}: {process.stderr}")
-    assert process.returncode == 0
+    assert (process.returncode, process.stdout, process.stderr) == (0, "[7]\n", "")
+
+
+def test_statement_in_worker_reads_the_given_snapshot(run_nyala, client, table_name):
+    table = client.create_table(table_name, pa.schema([("id", pa.int64())]), ["id"])
+    timestamp = table.insert([{"id": 1}]).timestamp
+    table.insert([{"id": 2}])
+    statement = f"SELECT json_array(sum(id)) FROM {table_name}"
+    assert client.sql(statement, timestamp).read_all()[0].to_pylist() == ["[1]"]
+    assert "[3]" in run_nyala("sql", statement).stdout
+    with pytest.raises(nyala.InvalidArgument, match="missing"):
+        client.sql(f"SELECT json_array(missing) FROM {table_name}")
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "text",
+        "text::BLOB",
+        "if(number = 1, NULL, [{'name': text}, NULL])",
+        "if(number = 1, NULL, MAP {text: array_value(text, NULL)})",
+        "[union_value(name := text)::UNION(number INT, name VARCHAR)]",
+        "{'kind': 'a'::ENUM('a', 'b'), 'name': text}",
+    ],
+)
+def test_batch_above_the_size_of_offsets_is_split(client, monkeypatch, expression):
+    statement = (
+        f"SELECT {expression} FROM (SELECT range AS number, range::TEXT AS text FROM range(5))"
+    )
+    expected = duckdb.sql(statement).to_arrow_table()
+    assert client.sql(statement).read_all() == expected
+    monkeypatch.setattr(arrow_export, "MAX_BATCH_BYTES", 0)
+    monkeypatch.setattr(arrow_export, "SPLIT_BATCH_BYTES", 0)
+    result = client.sql(statement).read_all()
+    assert result == expected
+    assert result[0].num_chunks == 5
 
 
 @pytest.mark.parametrize("max_serial_row_count", [0, 1000])
@@ -157,11 +195,14 @@ def test_result_that_arrow_cannot_hold_is_refused(client):
 
 
 @pytest.fixture
-def server(shared_cluster):
+def server(shared_cluster, tmp_path):
     """The process of `nyala serve`, and a Flight client of it."""
     command = [sys.executable, "-m", "nyala", "serve", "--listen", "127.0.0.1:0"]
     with subprocess.Popen(
-        [*command, "--masters", shared_cluster.masters], stdout=subprocess.PIPE, text=True
+        [*command, "--masters", shared_cluster.masters],
+        stdout=subprocess.PIPE,
+        text=True,
+        env=os.environ | {"TMPDIR": str(tmp_path)},
     ) as process:
         try:
             with flight.connect(process.stdout.readline().strip()) as flight_client:
@@ -199,6 +240,16 @@ def test_deep_variant_does_not_end_other_statements(server):
         open_stream(flight_client, DEEP_VARIANT_QUERY).read_all()
     assert other_stream.read_all().num_rows == 3_000_000
     assert open_stream(flight_client, "SELECT 1").read_all().num_rows == 1
+
+
+def test_statements_succeed_after_temporary_directories_are_removed(server, tmp_path):
+    _, flight_client = server
+    (directory,) = tmp_path.glob("nyala-serve-*")
+    shutil.rmtree(directory)
+    first_stream = open_stream(flight_client, LONG_QUERY)  # Of the worker that was idle.
+    shutil.rmtree(directory)
+    assert open_stream(flight_client, "SELECT 1").read_all().num_rows == 1
+    assert first_stream.read_all().num_rows == 3_000_000
 
 
 def test_crash_of_worker_ends_only_its_statement(server):

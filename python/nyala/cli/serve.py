@@ -1,7 +1,6 @@
 """`nyala serve`: Arrow Flight SQL, for JDBC and ADBC drivers."""
 
 import asyncio
-import functools
 import ipaddress
 import os
 import signal
@@ -19,6 +18,7 @@ from nyala.errors import Error, InvalidArgument
 from nyala.flight.server import FlightSqlServer
 from nyala.flight.tls_proxy import TlsProxy, create_tls_context
 from nyala.flight.worker_pool import WorkerPool
+from nyala.temporary_directories import restore_directory
 
 
 @click.command()
@@ -54,13 +54,17 @@ def serve(listen: str, masters: str, certs_dir: str | None, insecure: bool) -> N
         tempfile.tempdir = directory  # DuckDB's spill files are then removed with the directory.
         workers = WorkerPool(masters, certs_dir or "")
         servers: list[FlightSqlServer] = []
+        socket_paths: dict[str | None, Path] = {}
 
-        @functools.cache
         def get_socket_path(user_name: str | None) -> Path:
             """A Flight handler cannot see who called the proxy, so each user gets a server."""
+            restore_directory(Path(directory))
+            if (path := socket_paths.get(user_name)) is not None and path.exists():
+                return path
             path = Path(directory, f"flight-{len(servers)}.sock")
             user_client = connect(masters, certs_dir, as_user=user_name) if user_name else client
             servers.append(_start_server(user_client, workers, f"grpc+unix://{path}", user_name))
+            socket_paths[user_name] = path
             return path
 
         if tls_context:

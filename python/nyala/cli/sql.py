@@ -12,7 +12,7 @@ from nyala.cli.output import escape_error_message
 from nyala.cli.rows import print_rows
 from nyala.client import connect
 from nyala.errors import Error
-from nyala.sql import run_query
+from nyala.sql import may_overflow_stack, run_query
 
 EXIT_COMMANDS = ("exit", "quit", ".exit", ".quit", "\\q")
 
@@ -40,11 +40,12 @@ def sql(
     is_interactive = statement is None and sys.stdin.isatty()
     for text in _read_statements(is_interactive) if statement is None else [statement]:
         try:
-            with (
-                connect(masters, certs_dir) as client,
-                run_query(client, text, timestamp) as result,
-            ):
-                print_rows(*result, as_json, as_csv)
+            with connect(masters, certs_dir) as client:
+                if may_overflow_stack(text):
+                    print_rows(*client._open_result_in_worker(text, timestamp), as_json, as_csv)
+                else:
+                    with run_query(client, text, timestamp) as result:
+                        print_rows(*result, as_json, as_csv)
         except (Error, KeyboardInterrupt) as error:
             if not is_interactive:
                 raise

@@ -27,6 +27,7 @@ from nyala.files.partitions import get_sidecar_path
 from nyala.files.source import COMPRESSIONS_BY_SUFFIX
 from nyala.files.tombstones import (
     DIGEST_METADATA_KEY,
+    SIDECAR_MARKER,
     compute_file_sha256,
     write_tombstone_blocks,
 )
@@ -85,7 +86,8 @@ def export_scan(
                 delimiter = "\t" if get_format_suffix(path) == ".tsv" else ","
                 write_csv(stream, scan.schema, read_batches(), delimiter, should_escape_formulas)
             else:
-                _write_lines(stream, read_batches(), format_json_objects)
+                marker = SIDECAR_MARKER if has_sidecar else b""
+                _write_lines(stream, read_batches(), format_json_objects, marker)
         if has_sidecar:  # First, so that a crash leaves a wrong digest instead of no sidecar.
             _write_sidecar(path, temporary_path, schema, tombstones)
     if has_sidecar:
@@ -135,13 +137,18 @@ def _write_lines(
     stream: pa.NativeFile,
     batches: Iterable[pa.RecordBatch],
     format_rows: Callable[[pa.RecordBatch], pa.Array],
+    first_line_suffix: bytes = b"",
 ) -> None:
     def format_batch(batch: pa.RecordBatch) -> pa.Buffer:
         lines = pa.ListArray.from_arrays([0, batch.num_rows], format_rows(batch))
         return pc.binary_join(lines, "\n")[0].as_buffer()
 
-    for buffer in map_in_parallel(format_batch, filter(len, batches)):
-        stream.write(buffer)
+    for index, buffer in enumerate(map_in_parallel(format_batch, filter(len, batches))):
+        if index == 0 and first_line_suffix:
+            line, separator, other_lines = buffer.to_pybytes().partition(b"\n")
+            stream.write(line + first_line_suffix + separator + other_lines)
+        else:
+            stream.write(buffer)
         stream.write(b"\n")
 
 

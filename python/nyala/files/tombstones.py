@@ -6,6 +6,7 @@ to no row group, and a text file in a sidecar file. See docs/formats.md.
 
 import hashlib
 import json
+import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -28,6 +29,8 @@ from nyala.table import Table
 TOMBSTONE_MODES = ("absent-keys", "all", "none")
 BLOCKS_METADATA_KEY = b"nyala.tombstone_blocks"
 DIGEST_METADATA_KEY = b"nyala.text_sha256"
+# Ends the first line of a JSON Lines export that has a sidecar. JSON parsers skip whitespace.
+SIDECAR_MARKER = b" \t"
 IMPORT_BATCH_ROW_COUNT = 8192
 SKIP_ADVICE = (
     "--tombstones none imports only the rows, after which a replayed write can revive a deleted row"
@@ -184,6 +187,22 @@ def _select_absent_keys(table: Table, tombstones: pa.RecordBatch) -> tuple[pa.Re
     return tombstones.filter(is_absent), pc.less_equal(row_versions, delete_versions).true_count
 
 
+def _check_file_is_no_export(source: Source, description: TableDescription) -> None:
+    """For a text file without a sidecar. A CSV export is known by its quoted names."""
+    data, _ = next(source.read_blocks(lambda data: data.find(b"\n") + 1), (b"", 0))
+    line = data.partition(b"\n")[0]
+    names = re.findall(rb'"((?:[^"]|"")*)"', line)
+    quoted_names = [b'"%s"' % name for name in names]
+    is_csv_export = line in (b",".join(quoted_names), b"\t".join(quoted_names)) and {
+        name.replace(b'""', b'"') for name in names
+    } == {name.encode() for name in description.schema.names}
+    if is_csv_export or line.endswith(b"}" + SIDECAR_MARKER):
+        raise InvalidArgument(
+            f"{source.path} has the format of an export, but has no tombstones, because "
+            f"{get_sidecar_path(source.path)} is missing; restore that file, or {SKIP_ADVICE}"
+        )
+
+
 def open_tombstone_file(
     source: Source,
     description: TableDescription,
@@ -205,6 +224,8 @@ def open_tombstone_file(
         or not definition
         or not (version_name := definition.get("version_column"))
     ):
+        if description.version_column is not None and container is None:
+            _check_file_is_no_export(source, description)
         if description.version_column is not None and mode is None:
             report_notice(
                 f"{source.path} has no tombstones. If it is a copy of a table with a version "
@@ -221,10 +242,12 @@ def open_tombstone_file(
     matches = [find_matching_name(name, description.schema.names) for name in names]
     consequence = "so a replayed write can revive a row that the exported table had deleted."
     if block_list is None:
-        report_notice(
-            f"{source.path} was exported before release 0.5.0 or rewritten, and has no tombstones, "
-            f"{consequence}"
+        cause = (
+            f"{source.path} was exported before release 0.5.0 or rewritten, and has no tombstones"
         )
+        if description.version_column is not None:
+            raise InvalidArgument(f"{cause}; export the table again, or {SKIP_ADVICE}")
+        report_notice(f"{cause}, {consequence}")
         return None
     if (
         description.version_column is None

@@ -1,4 +1,4 @@
-"""The process in which `nyala serve` calls DuckDB, for one request at a time.
+"""The process in which `nyala serve` or a client calls DuckDB, for one request at a time.
 
 The server sends a function and its arguments. The reply is ("result", value) or ("error", error).
 """
@@ -20,9 +20,11 @@ from nyala.sql.preparation import bind_parameters
 from nyala.sql.statement import open_result
 
 
-def stream_result(client: Client, statement: str) -> Generator[Any, None, None]:
+def stream_result(
+    client: Client, statement: str, timestamp: int | None
+) -> Generator[Any, None, None]:
     """Yields the result's schema, and then each batch as an Arrow IPC stream."""
-    schema, batches = open_result(client, statement)
+    schema, batches = open_result(client, statement, timestamp)
     yield schema
     for batch in batches:
         sink = pa.BufferOutputStream()

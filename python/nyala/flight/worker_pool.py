@@ -2,19 +2,22 @@
 
 import contextlib
 import multiprocessing
+import os
 import shutil
 import subprocess
 import sys
-import tempfile
 import threading
 import time
+import weakref
 from collections.abc import Callable, Generator, Iterator
+from pathlib import Path
 from typing import Any, TypeVar
 
 import pyarrow as pa
 
 from nyala.errors import Error, Unavailable
 from nyala.flight.worker import stream_result
+from nyala.temporary_directories import create_temporary_directory
 
 MAX_BUSY_WORKER_COUNT = 64  # Each takes about 100 MiB.
 BUSY_WORKER_TIMEOUT_SECONDS = 10
@@ -32,12 +35,19 @@ WORKER_PROGRAM = (
 Result = TypeVar("Result")
 
 
+def _stop_process(process: subprocess.Popen[bytes], directory: Path, owner_id: int) -> None:
+    if os.getpid() == owner_id:  # A forked child leaves its parent's workers alone.
+        with process:
+            process.kill()
+        shutil.rmtree(directory, ignore_errors=True)
+
+
 class Worker:
     """Unless `user_name` is None, it has only that user's grants, for its whole lifetime."""
 
     def __init__(self, masters: str, certs_dir: str, user_name: str | None) -> None:
         self.user_name = user_name
-        self._directory = tempfile.mkdtemp(prefix="nyala-worker-")
+        directory = create_temporary_directory("worker")
         self._connection, worker_end = multiprocessing.Pipe()
         with worker_end:
             arguments = [
@@ -45,7 +55,7 @@ class Worker:
                 masters,
                 certs_dir,
                 user_name or "",
-                self._directory,
+                str(directory),
             ]
             self._process = subprocess.Popen(
                 [sys.executable, "-P", "-c", WORKER_PROGRAM, *arguments],
@@ -54,6 +64,9 @@ class Worker:
                 pass_fds=[worker_end.fileno()],
                 process_group=0,  # The terminal's Ctrl-C is for the server.
             )
+        self._finalizer = weakref.finalize(
+            self, _stop_process, self._process, directory, owner_id=os.getpid()
+        )
         self._is_busy = True
         self.receive_reply()
 
@@ -81,10 +94,8 @@ class Worker:
         return value
 
     def stop(self) -> None:
-        with self._process:
-            self._process.kill()
+        self._finalizer()
         self._connection.close()
-        shutil.rmtree(self._directory, ignore_errors=True)
 
     @contextlib.contextmanager
     def _report_exit(self) -> Iterator[None]:
@@ -92,7 +103,7 @@ class Worker:
             yield
         except (EOFError, OSError):
             self.stop()
-            status = self._process.returncode
+            status = self._process.wait()
             cause = f"signal {-status}" if status < 0 else f"exit status {status}"
             raise Error(f"the process that ran the statement ended with {cause}") from None
 
@@ -100,9 +111,9 @@ class Worker:
 class WorkerPool:
     """Thread-safe. The workers end with this process."""
 
-    def __init__(self, masters: str, certs_dir: str) -> None:
+    def __init__(self, masters: str, certs_dir: str, first_user_name: str | None = None) -> None:
         self._worker_arguments = (masters, certs_dir)
-        self._idle_workers = [Worker(masters, certs_dir, None)]
+        self._idle_workers = [Worker(masters, certs_dir, first_user_name)]
         self._lock = threading.RLock()  # The garbage collector may close a result at any time.
         self._busy_semaphore = threading.Semaphore(MAX_BUSY_WORKER_COUNT)
         # Of the workers that wait for their result's reader, oldest first.
@@ -128,12 +139,13 @@ class WorkerPool:
         statement: str,
         is_cancelled: Callable[[], bool] = lambda: False,
         user_name: str | None = None,
+        timestamp: int | None = None,
     ) -> tuple[pa.Schema, Iterator[pa.RecordBatch]]:
         """The statement ends when the iterator is dropped, or `is_cancelled()` becomes true."""
 
         def read_result() -> Generator[Any, None, None]:
             with self._borrow_worker(user_name) as worker:
-                worker.send_request(stream_result, statement)
+                worker.send_request(stream_result, statement, timestamp)
                 yield from self._yield_to_reader(worker, worker.receive_reply(is_cancelled))
                 while (buffer := worker.receive_reply(is_cancelled)) is not None:
                     batch = pa.ipc.open_stream(buffer).read_next_batch()

@@ -3,13 +3,14 @@
 import ctypes
 import os
 import shutil
-import tempfile
 import threading
 import weakref
 from dataclasses import dataclass
 from functools import cached_property
 
 import duckdb
+
+from nyala.temporary_directories import create_temporary_directory, restore_directory
 
 # DuckDB's catalog does not tell which macros expand to aggregates or to volatile functions.
 STABLE_MACROS = frozenset(["ago", "date_add", "fdiv", "fmod", "nullif", "round_even", "split_part"])
@@ -26,11 +27,11 @@ class Database:
     """Its statements can reach neither files, the network, extensions nor Python variables."""
 
     def __init__(self, is_serial: bool = False) -> None:
-        spill_directory = tempfile.mkdtemp(prefix="nyala-sql-")
+        self._spill_directory = spill_directory = create_temporary_directory("sql")
         self._finalizer = weakref.finalize(self, shutil.rmtree, spill_directory, ignore_errors=True)
         self._lock = threading.Lock()
         thread_settings = {"threads": "1"} if is_serial else {}
-        self._settings = {"temp_directory": spill_directory, **thread_settings}
+        self._settings = {"temp_directory": str(spill_directory), **thread_settings}
         self._connection = self._open_database()
         _open_databases.add(self)
 
@@ -44,6 +45,7 @@ class Database:
         connection.execute(
             "SET GLOBAL TimeZone = 'UTC'; SET GLOBAL Calendar = 'gregorian'; "
             "SET GLOBAL python_enable_replacements = false; "
+            "SET GLOBAL arrow_large_buffer_size = true; "  # See arrow_export.py.
             "SET autoinstall_known_extensions = false; SET autoload_known_extensions = false; "
             "SET enable_external_access = false; SET lock_configuration = true"
         )
@@ -51,6 +53,7 @@ class Database:
 
     def create_connection(self) -> duckdb.DuckDBPyConnection:
         """The tables that a connection registers or creates as TEMP are its own."""
+        restore_directory(self._spill_directory)
         with self._lock:
             try:
                 self._connection.execute("SELECT 1").fetchall()

@@ -16,6 +16,7 @@ import pyarrow as pa
 from nyala.client import Client
 from nyala.conditions import is_exact_number
 from nyala.errors import InvalidArgument
+from nyala.sql.arrow_export import read_table
 from nyala.sql.constants import SQL_TYPES, format_sql_type
 from nyala.sql.read_only import parse_statement
 from nyala.sql.registration import register_tables
@@ -137,7 +138,7 @@ def _guard_comparison(
 def _describe_query(session: Session, text: str) -> pa.Schema:
     relation = convert_result(session.connection.sql(text))
     # limit() renames columns that have equal names.
-    types = relation.limit(0).to_arrow_table().schema.types
+    types = read_table(relation.limit(0)).schema.types
     return pa.schema(zip(relation.columns, types, strict=True))
 
 

@@ -8,6 +8,7 @@ import duckdb
 import pyarrow as pa
 
 from nyala.conditions import Untranslatable
+from nyala.sql.arrow_export import read_table
 from nyala.sql.database import Database, Databases
 from nyala.sql.keywords import find_shadowed_keywords
 from nyala.sql.source import Source, SourceDataset
@@ -104,7 +105,7 @@ class Session:
         relation = self.bind_query(query)
         if len(relation.types) != 1 or relation.types[0].id not in PLAIN_TYPE_IDS:
             raise Untranslatable
-        rows = relation.limit(MAX_SMALL_ROW_COUNT + 1).to_arrow_table()
+        rows = read_table(relation.limit(MAX_SMALL_ROW_COUNT + 1))
         if rows.num_rows > MAX_SMALL_ROW_COUNT:
             raise Untranslatable
         return rows[0].combine_chunks()

@@ -10,6 +10,7 @@ import pyarrow as pa
 
 from nyala.errors import Error, InvalidArgument, NotFound
 from nyala.scan import LocalSteps
+from nyala.sql.arrow_export import read_relation
 from nyala.sql.catalog_client import CatalogClient
 from nyala.sql.database import Database, Databases
 from nyala.sql.explanation import explain_source
@@ -25,7 +26,6 @@ from nyala.sql.source import combine_small_batches
 from nyala.sql.statement_context import StatementContext
 from nyala.sql.syntax import Node
 
-BATCH_ROW_COUNT = 8192
 INTERRUPT_INTERVAL_SECONDS = 0.02
 MAX_RENAME_RETRY_COUNT = 3
 STATEMENT_ERRORS = (duckdb.ParserException, duckdb.BinderException, duckdb.CatalogException)
@@ -125,9 +125,9 @@ class Statement:
                 if result := _bypass_duckdb(session, root):
                     return result
                 relation = convert_result(session.connection.sql(text))
-                reader = relation.to_arrow_reader(BATCH_ROW_COUNT)
+                schema, reader = read_relation(relation)
                 batches = list(map(attempt.charge_batch, reader))
-        return reader.schema, (batch for batch in batches)
+        return schema, (batch for batch in batches)
 
     def _execute_in_parallel(self) -> Result:
         session = self.session
@@ -135,7 +135,7 @@ class Statement:
         def read_batches() -> Generator[pa.RecordBatch, None, None]:
             with session.connection, translate_errors(session):
                 if prefix:
-                    yield _explain_split(session, text, reader.schema)
+                    yield _explain_split(session, text, schema)
                 yield from reader
 
         with contextlib.ExitStack() as cleanup, translate_errors(session):
@@ -148,9 +148,9 @@ class Statement:
                     return result
             session.context.snapshot.fix_timestamp()
             relation = convert_result(session.connection.sql(prefix + text))
-            reader = relation.to_arrow_reader(BATCH_ROW_COUNT)
+            schema, reader = read_relation(relation)
             cleanup.pop_all()
-        return reader.schema, read_batches()
+        return schema, read_batches()
 
 
 def _bypass_duckdb(session: Session, root: Node) -> Result | None:
