@@ -211,6 +211,12 @@ typedef struct NyalaTaskAttempt {
 
 // As Client::SetTaskAttempt().
 void NyalaSetTaskAttempt(const NyalaClient* client, const NyalaTaskAttempt* attempt);
+// Likewise, with TaskAttempt::confirmation_timestamp.
+void NyalaSetConfirmedTaskAttempt(const NyalaClient* client, const NyalaTaskAttempt* attempt,
+                                  uint64_t confirmation_timestamp);
+// As Table::RecordTaskAttemptAsync().
+NyalaError* NyalaRecordTaskAttempt(const NyalaTable* table, int32_t in_all_ranges,
+                                   int64_t timeout_ms);
 
 NyalaWriter* NyalaCreateWriter(const NyalaTable* table);
 // Sets WriterOptions::deletable_columns.

@@ -54,8 +54,8 @@ class Client {
   // with kUnknown.
   void Close() const;
 
-  // For connectors, before the first write. A tablet refuses this client's writes once it has
-  // applied one of an attempt that supersedes `attempt`.
+  // For connectors, while no write is in progress. A tablet refuses this client's writes once it
+  // has applied one of an attempt that supersedes `attempt`.
   void SetTaskAttempt(const TaskAttempt& attempt) const;
 
   // DDL. After Unavailable, the change may still happen, entirely or not at all.

@@ -101,6 +101,11 @@ class Table {
     return SplitTabletsAsync({std::move(key)}, timeout).Get();
   }
 
+  // For connectors. Sends a write without rows to the first tablet of the last range, or of all
+  // ranges, which stores the client's task attempt there. Fails if a tablet has a superseding one.
+  Future<absl::Status> RecordTaskAttemptAsync(bool in_all_ranges,
+                                              Duration timeout = kDefaultTimeout) const;
+
   // Succeeds once no tablet server has a value that was deleted or overwritten before this call.
   // Earlier snapshots expire. Gives FailedPrecondition, which names them, if a server does not
   // answer or keeps quarantined data. See docs/purge.md.

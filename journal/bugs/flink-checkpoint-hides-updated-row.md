@@ -16,7 +16,12 @@ row has arrived. A restore and a stop write it, because no writer remembers it t
 
 **Cost.** In those plans, a row that an update removes from the result is deleted one checkpoint later.
 
+**Later.** A restart no longer writes a postponed retraction. The writer's state has it too, and writer and committer both keep it postponed if the
+checkpoint is from the same submission and parallelism, since each key then returns to its subtask (`restartWithinAnUpdateDoesNotDeleteTheRow`,
+`retractionBeforeRestartDeletesTheRow`).
+
 **Still open.** The new row can take longer than one interval (`knownIssueTwoCheckpointsWithinAnUpdateDeleteTheRow`). Behind a filter, that input equals one in
-which no new row follows, so any limit only moves the case.
+which no new row follows, so any limit only moves the case. A `DELETE` that a join makes of a retraction likewise equals a real one. A refusal would have to
+refuse both inputs. In each case the table holds Flink's own result at that checkpoint, and the default mode fails the job if the delete could lose a value.
 
 **Tests.** `ReplayTest.checkpointWithinAnUpdateDoesNotDeleteTheRow`, `retractionWithoutNewRowDeletesTheRow`, `stopWritesPostponedRetraction` and `restoreWritesPostponedRetraction`.

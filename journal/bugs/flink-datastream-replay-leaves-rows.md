@@ -16,7 +16,6 @@ of 0.5.0 is refused. `createUndeferredSink()` returns a sink without it.
 
 **Cost.** A row waits for its checkpoint, and the conditions and the heap limit of deferred writes apply to DataStream programs too.
 
-**Still open.** A restore from an older savepoint keeps the rows that were written since (`knownIssueRestoreOfOlderSavepointKeepsLaterRows`). The savepoint
-predates them, and the table does not record which job wrote a row, so the sink cannot tell them from another writer's. A refusal was not built.
+**Later.** A restore from an older savepoint kept the rows that were written since. It is [now refused](flink-older-savepoint-leaves-rows.md).
 
 **Tests.** `ReplayTest.dataStreamReplayWithOtherKeysLeavesNoRowOfTheFailedAttempt` and `deferredDataStreamHasTheResultOfItsRecordsInOrder`.

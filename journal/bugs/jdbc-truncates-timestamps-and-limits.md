@@ -43,3 +43,7 @@ different rows. So a refusal of the first would also refuse the second.
 | 2.7 for `CAST(? AS BIGINT)`, or with `bigint-parameters` | `setLong(2)` | `knownIssueBigintCastDropsFraction` |
 | 05.678901 against a row with 05.678 | 05.678 | `knownIssueTruncatedTimestampEqualsWholeMillisecond` |
 | `jvm-time-zone=UTC` in a JVM in Tokyo | The same in UTC | `knownIssueFalseTimeZoneShiftsTimes` |
+
+A second reading of all 26 converters and of the binder confirmed the table. The driver binds once for each execution, so the server cannot ask for a value
+in a second type. One more option was rejected: announcing a 64-bit parameter as a timestamp makes the driver send a `long` exactly and refuse every other
+number. But it also refuses `setInt`, with a message about timestamps, and tools that read `ParameterMetaData` would bind a time.

@@ -25,3 +25,6 @@ overflows only beyond 2^32 rows, where `try_sum` still differs.
 **Later.** Spark casts the servers' exact sum to `BIGINT`. Without the ANSI mode that cast wraps around, so no integer sum is pushed down
 there (`integerSumIsNotPushedDownWithoutAnsiMode`). In the default mode it fails the query, which is no wrong answer. Both follow from
 `addCastIfNeeded` in Spark's source; no table of 2^32 rows was summed.
+
+The connector's normalization rule sees the whole query, so it now tells each scan whether any sum tolerates an overflow. Spark then sums the integers itself
+(`trySumOfNarrowIntegerIsNotPushedDown`), and `try_sum` gives null in the default mode too.

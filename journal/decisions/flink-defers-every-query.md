@@ -31,7 +31,7 @@ thus encoded twice.
 | Write at once if the plan is known to be deterministic | The source and every function would have to be known too. |
 | Defer jobs that cannot restart | They have no replay. A batch load would have to fit in the heap, and an unbounded job would never write. |
 | Shuffle an insert-only input directly | The shuffle ends the chain of the operator before it, whose generated ID then changes, so a savepoint of 0.5.0 could not be restored. An operator that forwards each row keeps the chain. |
-| Always shuffle an updating input, to allow a rescaling from parallelism 1 | That changes the committer's ID in the savepoints of 0.5.0. Flink accepts a second ID for a restore, but it depends on the whole graph, which the sink does not see. The refusal remains: `RestoreTest.knownIssueChangelogCopyCannotBeRescaledFromOne`. |
+| Always shuffle an updating input, to allow a rescaling from parallelism 1 | That changes the committer's ID in the savepoints of 0.5.0. Flink accepts a second ID for a restore, but it depends on the whole graph, which the sink does not see. It was [built later](../bugs/flink-rescaling-from-one.md), by reading the savepoint. |
 
 ## Cost
 

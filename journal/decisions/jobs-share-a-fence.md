@@ -39,10 +39,9 @@ delete of a missing one. Sending that delete again, after the key's upsert, woul
 - The earlier of two running jobs sends its rows twice to the tablets that both write, and asks its scheduler after each refusal.
 - A tablet keeps one record for all such jobs, instead of one for each Flink sink.
 
-## Still open
+## What remained
 
-A row that is sent again has no shared token. If its job fails just then, and the row is delayed beyond a later job, it overwrites that job's row
-(`knownIssueJobThatOutlivedAnotherOneOverwritesThirdJob`). Closing that needs tablets that tell a refused task the current scheduler, so that
-it can join it. A tablet also still forgets the oldest of over 4,096 retried tasks, and only a version column orders attempts of one Spark task that write different rows.
+A row that was sent again had no shared token, so it could overwrite a third job's row. [Confirmed attempts](confirmed-attempts.md) have replaced
+the fallback, and the submission's need for the cluster.
 
 **Tests.** `JobOrderTest`, and in `NyalaDataSourceTest` `lateWriteOfEndedJobDoesNotOverwriteLaterJob` and `runningJobContinuesAfterLaterJob`.

@@ -61,8 +61,20 @@ absl::StatusOr<RowOperation> ImportOperation(const NyalaRowOperation& input) {
 extern "C" {
 
 void NyalaSetTaskAttempt(const NyalaClient* client, const NyalaTaskAttempt* attempt) {
+  NyalaSetConfirmedTaskAttempt(client, attempt, /*confirmation_timestamp=*/0);
+}
+
+void NyalaSetConfirmedTaskAttempt(const NyalaClient* client, const NyalaTaskAttempt* attempt,
+                                  uint64_t confirmation_timestamp) {
   client->client.SetTaskAttempt({attempt->job_id, attempt->scheduler_id, attempt->start_timestamp,
-                                 attempt->task_index, attempt->attempt_number});
+                                 attempt->task_index, attempt->attempt_number,
+                                 confirmation_timestamp});
+}
+
+NyalaError* NyalaRecordTaskAttempt(const NyalaTable* table, int32_t in_all_ranges,
+                                   int64_t timeout_ms) {
+  return ExportStatus(
+      table->table.RecordTaskAttemptAsync(in_all_ranges != 0, ImportTimeout(timeout_ms)).Get());
 }
 
 NyalaError* NyalaValidateValues(const NyalaTable* table, NyalaNames columns,

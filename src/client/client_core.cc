@@ -12,6 +12,7 @@
 #include "client/read/merged_scan.h"
 #include "client/read/row_reader.h"
 #include "client/read/scan_planner.h"
+#include "client/write/attempt_recorder.h"
 #include "client/write/table_writer.h"
 
 namespace nyala::client {
@@ -191,6 +192,13 @@ void ClientCore::ListTablets(const TableHandle& table, Duration timeout,
 
 void ClientCore::SetTaskAttempt(const TaskAttempt& attempt) {
   components_->batches.SetTaskAttempt(attempt);
+}
+
+void ClientCore::RecordTaskAttempt(const TableHandle& table, bool in_all_ranges, Duration timeout,
+                                   StatusCallback on_done) {
+  Components& core = *components_;
+  client::RecordTaskAttempt(core.context, core.batches, core.GetTable(table), in_all_ranges,
+                            core.ComputeDeadline(timeout), core.Defer(std::move(on_done)));
 }
 
 void ClientCore::Write(std::shared_ptr<WriteOperation> operation, Duration timeout,

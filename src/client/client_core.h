@@ -58,6 +58,8 @@ class ClientCore {
                    ResultCallback<std::vector<TabletLocation>> on_done);
 
   void SetTaskAttempt(const TaskAttempt& attempt);
+  void RecordTaskAttempt(const TableHandle& table, bool in_all_ranges, Duration timeout,
+                         StatusCallback on_done);
 
   // Starts an operation from PrepareWrite(). Given WriteResult::operation, waits for it again.
   void Write(std::shared_ptr<WriteOperation> operation, Duration timeout, WriteCallback on_done);

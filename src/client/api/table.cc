@@ -96,6 +96,13 @@ Future<absl::Status> Table::SplitTabletsAsync(std::vector<PrimaryKey> keys,
       });
 }
 
+Future<absl::Status> Table::RecordTaskAttemptAsync(bool in_all_ranges, Duration timeout) const {
+  return host_->StartOperation<absl::Status>(
+      [handle = handle_, in_all_ranges, timeout](ClientCore& core, auto promise) {
+        core.RecordTaskAttempt(*handle, in_all_ranges, timeout, std::move(promise));
+      });
+}
+
 Future<absl::Status> Table::PurgeAsync(PurgeOptions options) const {
   return host_->StartOperation<absl::Status>(
       [handle = handle_, options](ClientCore& core, auto promise) {

@@ -75,6 +75,7 @@ void WriteDispatcher::SendRequest(const RequestRef& request) {
     attempt.set_start_timestamp(task_attempt_.start_timestamp);
     attempt.set_task_index(task_attempt_.task_index);
     attempt.set_attempt_number(task_attempt_.attempt_number);
+    attempt.set_confirmation_timestamp(task_attempt_.confirmation_timestamp);
   }
   message.mutable_writes()->Reserve(static_cast<int>(request->calls.size()));
   schema::ByteBuffer rows;

@@ -2,11 +2,20 @@
 
 #include <algorithm>
 #include <chrono>
+#include <utility>
 
 namespace nyala::tserver {
 namespace {
 
 constexpr Timestamp kRecordLifetimeNanos = std::chrono::nanoseconds(std::chrono::weeks(1)).count();
+
+// Each kind has a limit of its own, so that many records of one do not evict those of another.
+enum class RecordKind : uint8_t { kShared, kProgress, kOther };
+
+RecordKind GetRecordKind(const TaskAttempt& attempt) {
+  if (attempt.job_id == TaskAttempt::kSharedJobId) return RecordKind::kShared;
+  return attempt.job_id == TaskAttempt::kProgressJobId ? RecordKind::kProgress : RecordKind::kOther;
+}
 
 }  // namespace
 
@@ -28,14 +37,16 @@ bool AttemptRecords::IsSuperseded(const TaskAttempt& attempt) const {
       records_, [&](const Record& record) { return record.attempt.Supersedes(attempt); });
 }
 
-// A first attempt supersedes only other schedulers, as any record of its own scheduler does.
+// A first attempt supersedes only other schedulers, as any record of its own scheduler does, or of
+// a later one.
 bool AttemptRecords::NeedsRecord(const TaskAttempt& attempt) const {
   const bool is_first_attempt = attempt.attempt_number == 0;
   if (is_first_attempt && attempt.start_timestamp == 0) return false;
   return std::ranges::none_of(records_, [&](const Record& record) {
-    return is_first_attempt ? record.attempt.job_id == attempt.job_id &&
-                                  record.attempt.scheduler_id == attempt.scheduler_id
-                            : record.attempt == attempt;
+    if (!is_first_attempt) return record.attempt == attempt;
+    return record.attempt.job_id == attempt.job_id &&
+           (record.attempt.scheduler_id == attempt.scheduler_id ||
+            record.attempt.start_timestamp >= attempt.start_timestamp);
   });
 }
 
@@ -43,9 +54,15 @@ void AttemptRecords::AddRecord(const TaskAttempt& attempt, Timestamp timestamp) 
   if (!NeedsRecord(attempt)) return;
   std::erase_if(records_, [&](const Record& record) {
     return attempt.Supersedes(record.attempt) ||
-           record.timestamp + kRecordLifetimeNanos < timestamp;
+           (record.timestamp + kRecordLifetimeNanos < timestamp &&
+            GetRecordKind(record.attempt) != RecordKind::kProgress);
   });
-  if (records_.size() >= kMaxRecordCount) records_.erase(records_.begin());
+  const auto has_same_kind = [&](const Record& record) {
+    return GetRecordKind(record.attempt) == GetRecordKind(attempt);
+  };
+  if (std::cmp_greater_equal(std::ranges::count_if(records_, has_same_kind), kMaxRecordCount)) {
+    records_.erase(std::ranges::find_if(records_, has_same_kind));
+  }
   records_.push_back({attempt, timestamp});
 }
 

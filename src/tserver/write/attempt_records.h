@@ -12,7 +12,8 @@ namespace nyala::tserver {
 void AppendTaskAttempt(std::string& output, const TaskAttempt& attempt);
 TaskAttempt ReadTaskAttempt(ByteReader& reader);
 
-// Replicated state: it depends only on the applied entries and their timestamps.
+// Replicated state: it depends only on the applied entries and their timestamps. Only a leader
+// reads it, so replicas of different releases may differ in which records they have dropped.
 class AttemptRecords {
  public:
   static constexpr size_t kMaxRecordCount = 4096;
@@ -23,7 +24,8 @@ class AttemptRecords {
   bool NeedsRecord(const TaskAttempt& attempt) const;
 
   // Also drops the records that `attempt` supersedes, those from more than a week before
-  // `timestamp`, and the oldest one beyond kMaxRecordCount.
+  // `timestamp` except of kProgressJobId, and the oldest one beyond kMaxRecordCount. The shared
+  // job, the progress job and all others together have that limit each.
   void AddRecord(const TaskAttempt& attempt, Timestamp timestamp);
 
   void AppendTo(std::string& output) const;

@@ -272,10 +272,11 @@ std::optional<proto::TabletError> WritePipeline::CheckTaskAttempt(
   const Runtime& runtime = tablet_.context().runtime;
   if (tablet_.attempt_records().IsSuperseded(attempt)) {
     runtime.metrics.CountEvent("superseded_writes_total");
-    return MakeInvalidRequestError(absl::FailedPreconditionError(
-        absl::StrCat("attempt ", attempt.attempt_number, " of task ", attempt.task_index,
-                     " is superseded: a later attempt of its job has written to tablet ",
-                     tablet_.id().value())));
+    return MakeInvalidRequestError(absl::FailedPreconditionError(absl::StrCat(
+        "attempt ", attempt.attempt_number, " of task ", attempt.task_index,
+        " is superseded: a later attempt of its job has written to tablet ", tablet_.id().value(),
+        // The connectors take this clause as support for confirmation_timestamp.
+        attempt.job_id == TaskAttempt::kSharedJobId ? " since its confirmation" : "")));
   }
   const auto supersedes_attempt = [&](const Write& proposal) {
     return proposal.task_attempt.Supersedes(attempt);

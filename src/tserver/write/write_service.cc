@@ -33,8 +33,8 @@ absl::Status ValidateRequest(const proto::WriteRequest& request, size_t attachme
 }
 
 TaskAttempt DecodeTaskAttempt(const proto::WriteRequest::TaskAttempt& message) {
-  return {message.job_id(), message.scheduler_id(), message.start_timestamp(), message.task_index(),
-          message.attempt_number()};
+  return {message.job_id(),     message.scheduler_id(),   message.start_timestamp(),
+          message.task_index(), message.attempt_number(), message.confirmation_timestamp()};
 }
 
 }  // namespace

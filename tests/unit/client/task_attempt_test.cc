@@ -10,12 +10,25 @@ namespace {
 
 using testing::HasSubstr;
 
+TaskAttempt MakeSharedAttempt(Timestamp start_timestamp, Timestamp confirmation_timestamp = 0) {
+  return {.job_id = TaskAttempt::kSharedJobId,
+          .scheduler_id = start_timestamp,
+          .start_timestamp = start_timestamp,
+          .confirmation_timestamp = confirmation_timestamp};
+}
+
 class TaskAttemptTest : public SimulatedClusterFixture {
  protected:
   TestClient& OpenAttemptClient(const TaskAttempt& attempt) {
     TestClient& writer = OpenOtherClient();
     writer.core().SetTaskAttempt(attempt);
     return writer;
+  }
+
+  static absl::Status RecordAttempt(TestClient& writer, bool in_all_ranges) {
+    return writer.Run<absl::Status>([&](auto on_done) {
+      writer.core().RecordTaskAttempt(writer.table(), in_all_ranges, 60s, on_done);
+    });
   }
 
   static void ExpectRefusal(TestClient& writer) {
@@ -121,16 +134,59 @@ TEST_F(TaskAttemptTest, LaterSchedulerSupersedesEveryTaskAlsoOnANewLeader) {
 TEST(AttemptRecordsTest, DropsRecordsByAgeAndByCount) {
   constexpr Timestamp kDayNanos = Duration(24h).count();
   tserver::AttemptRecords records;
-  records.AddRecord({.job_id = 1, .attempt_number = 1}, 0);
-  records.AddRecord({.job_id = 2, .attempt_number = 1}, 7 * kDayNanos);
-  EXPECT_TRUE(records.IsSuperseded({.job_id = 1}));
+  records.AddRecord({.job_id = 11, .attempt_number = 1}, 0);
+  records.AddRecord({.job_id = 12, .attempt_number = 1}, 7 * kDayNanos);
+  EXPECT_TRUE(records.IsSuperseded({.job_id = 11}));
   records.AddRecord({.job_id = 3, .attempt_number = 1}, 8 * kDayNanos);
-  EXPECT_FALSE(records.IsSuperseded({.job_id = 1}));
+  EXPECT_FALSE(records.IsSuperseded({.job_id = 11}));
   for (uint64_t index = 1; index < tserver::AttemptRecords::kMaxRecordCount; ++index) {
     records.AddRecord({.job_id = 4, .task_index = index, .attempt_number = 1}, 8 * kDayNanos);
   }
-  EXPECT_FALSE(records.IsSuperseded({.job_id = 2}));
+  EXPECT_FALSE(records.IsSuperseded({.job_id = 12}));
   EXPECT_TRUE(records.IsSuperseded({.job_id = 3}));
+}
+
+TEST(AttemptRecordsTest, RetriesOfOtherJobsEvictNeitherTheSharedFenceNorProgress) {
+  constexpr Timestamp kYearNanos = Duration(365 * 24h).count();
+  tserver::AttemptRecords records;
+  records.AddRecord({.job_id = TaskAttempt::kProgressJobId, .attempt_number = 1}, 0);
+  records.AddRecord(MakeSharedAttempt(20), kYearNanos);
+  for (uint64_t index = 0; index <= tserver::AttemptRecords::kMaxRecordCount; ++index) {
+    records.AddRecord({.job_id = 4, .task_index = index, .attempt_number = 1}, kYearNanos);
+  }
+  EXPECT_TRUE(records.IsSuperseded({.job_id = TaskAttempt::kProgressJobId}));
+  EXPECT_TRUE(records.IsSuperseded(MakeSharedAttempt(10)));
+}
+
+TEST_F(TaskAttemptTest, ConfirmedAttemptPassesOnlyTheSchedulersBeforeItsConfirmation) {
+  CreateTable(DefineRangeTable());
+  TestClient& ended_job = OpenAttemptClient(MakeSharedAttempt(5));
+  TestClient& second_job = OpenAttemptClient(MakeSharedAttempt(20));
+  TestClient& confirmed_job = OpenAttemptClient(MakeSharedAttempt(10, 30));
+  EXPECT_THAT(second_job.Write(Operation::kUpsert, {{150, 1}}), IsOk());
+  EXPECT_THAT(confirmed_job.Write(Operation::kUpsert, {{1, 2}, {150, 2}}), IsOk());
+  ExpectRefusal(ended_job);
+  EXPECT_THAT(second_job.Write(Operation::kUpsert, {{150, 3}}), IsOk());
+  EXPECT_THAT(OpenAttemptClient(MakeSharedAttempt(30)).Write(Operation::kUpsert, {{1, 4}}), IsOk());
+  second_job.core().SetTaskAttempt(MakeSharedAttempt(20, 40));
+  EXPECT_THAT(second_job.Write(Operation::kUpsert, {{1, 5}}), IsOk());
+  ExpectRefusal(confirmed_job);
+}
+
+TEST_F(TaskAttemptTest, AttemptWithoutRowsIsFoundAfterChangesOfTheTable) {
+  CreateTable(DefineRangeTable());
+  TestClient& first = OpenAttemptClient({.job_id = 7, .attempt_number = 1});
+  TestClient& second = OpenAttemptClient({.job_id = 7, .attempt_number = 2});
+  EXPECT_THAT(RecordAttempt(first, /*in_all_ranges=*/true), IsOk());
+  ASSERT_THAT(client().SplitTablets({150}), IsOk());
+  EXPECT_THAT(RecordAttempt(second, /*in_all_ranges=*/false), IsOk());
+  ASSERT_THAT(client().SplitTablets({120}), IsOk());
+  GetNode(LocateId(110).leader_address).Crash(simulation::CrashKind::kKill);
+  EXPECT_THAT(std::string(RecordAttempt(first, /*in_all_ranges=*/true).message()),
+              HasSubstr("is superseded"));
+  EXPECT_THAT(RecordAttempt(second, /*in_all_ranges=*/true), IsOk());
+  SetLinksBlocked(second, true);
+  EXPECT_TRUE(absl::IsUnavailable(RecordAttempt(second, /*in_all_ranges=*/false)));
 }
 
 TEST_F(TaskAttemptTest, RefusalOfOneTabletIsNoInvalidValue) {

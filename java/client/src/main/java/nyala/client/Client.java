@@ -89,10 +89,14 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * For connectors, before the first write. A tablet refuses this client's writes once it has
-   * applied one of an attempt that supersedes {@code attempt}.
+   * For connectors, while no write is in progress. A tablet refuses this client's writes once it
+   * has applied one of an attempt that supersedes {@code attempt}.
    */
   public void setTaskAttempt(TaskAttempt attempt) {
+    setConfirmedTaskAttempt(attempt, /* confirmationTimestamp= */ 0);
+  }
+
+  void setConfirmedTaskAttempt(TaskAttempt attempt, long confirmationTimestamp) {
     try (Arena arena = new Arena()) {
       long fields =
           arena.addStruct(
@@ -101,7 +105,7 @@ public final class Client implements AutoCloseable {
               attempt.startTimestamp(),
               attempt.taskIndex(),
               attempt.attemptNumber());
-      NativeApi.setTaskAttempt(arena.addHandle(handle), fields);
+      NativeApi.setConfirmedTaskAttempt(arena.addHandle(handle), fields, confirmationTimestamp);
     }
   }
 

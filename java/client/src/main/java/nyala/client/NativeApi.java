@@ -95,7 +95,9 @@ final class NativeApi {
 
   static native long getRow(long table, long key, long timeoutMillis, long[] row);
 
-  static native void setTaskAttempt(long client, long attempt);
+  static native void setConfirmedTaskAttempt(long client, long attempt, long confirmationTimestamp);
+
+  static native long recordTaskAttempt(long table, int inAllRanges, long timeoutMillis);
 
   static native long createWriter(long table);
 

@@ -20,8 +20,13 @@ public final class OutcomeUnknownException extends NyalaException {
     return canRetry;
   }
 
-  /** Continues the write, which is still applied once. Returns or throws as the first call does. */
+  /** Like {@link #retryForResult}, with only the timestamp. */
   public long retry(Duration timeout) {
+    return retryForResult(timeout).timestamp();
+  }
+
+  /** Continues the write, which is still applied once. Returns or throws as {@link Table#write}. */
+  public WriteResult retryForResult(Duration timeout) {
     if (write == null) {
       throw new IllegalStateException("only the process that started a write can retry it");
     }

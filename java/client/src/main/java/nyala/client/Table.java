@@ -221,6 +221,24 @@ public final class Table {
     }
   }
 
+  /**
+   * For connectors. Stores the client's task attempt in the first tablet of the last range, or of
+   * all ranges, without writing a row. Returns false if one of those has a superseding attempt.
+   */
+  public boolean recordTaskAttempt(boolean inAllRanges) {
+    try (Arena arena = new Arena()) {
+      long table = arena.addHandle(handle);
+      NativeApi.throwIfError(
+          NativeApi.recordTaskAttempt(table, inAllRanges ? 1 : 0, timeoutMillis));
+      return true;
+    } catch (NyalaException error) {
+      if (TaskAttempt.isSupersededMessage(error.getMessage())) {
+        return false;
+      }
+      throw error;
+    }
+  }
+
   /** Splits one snapshot scan by tablet, for {@link Client#openScanToken} in any process. */
   public List<byte[]> createScanTokens(ScanOptions options) {
     try (Arena arena = new Arena()) {

@@ -14,11 +14,11 @@ package nyala.client;
  */
 public record TaskAttempt(
     long jobId, long schedulerId, long startTimestamp, long taskIndex, long attemptNumber) {
-  /**
-   * The job ID that the connectors' jobs without a writer name share. Each is a scheduler of it,
-   * and so fences the earlier ones. See {@link Writer#setFallback}.
-   */
+  /** The job ID of the connectors' jobs without a writer name. See {@link SharedFence}. */
   public static final long SHARED_JOB_ID = 1;
+
+  /** The job ID whose records name the written checkpoints of Flink jobs, and never expire. */
+  public static final long PROGRESS_JOB_ID = 2;
 
   /** Returns whether {@code message} is that of a tablet which refuses a superseded attempt. */
   public static boolean isSupersededMessage(String message) {

@@ -54,15 +54,15 @@ public final class WriteFuture {
     return result.rowErrors();
   }
 
-  long retry(Duration timeout) {
+  WriteResult retry(Duration timeout) {
     if (!isDone() || !(result.error() instanceof OutcomeUnknownException)) {
-      return get();
+      return getResult();
     }
     try (Arena arena = new Arena()) {
       long write = arena.addHandle(handle);
       long timeoutMillis = NativeApi.toMillis(timeout);
       return new WriteFuture(getOutput(retry -> NativeApi.retryWrite(write, timeoutMillis, retry)))
-          .get();
+          .getResult();
     }
   }
 

@@ -5,10 +5,9 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.apache.arrow.vector.VectorSchemaRoot;
 
 /**
@@ -23,7 +22,7 @@ public final class Writer implements AutoCloseable {
 
   private static final int MAX_RETAINED_BYTES = 32 << 20;
 
-  /** {@code rows} is null unless a fallback may have to write them. */
+  /** {@code rows} is null unless they are sent again after a refusal. */
   private record PendingWrite(
       WriteFuture future, Map<Long, Runnable> callbacksByRowIndex, boolean isAtomic, Rows rows) {
     PendingWrite(WriteFuture future, boolean isAtomic) {
@@ -45,8 +44,8 @@ public final class Writer implements AutoCloseable {
   private Map<Long, Runnable> bufferedCallbacks = new HashMap<>();
   private long bufferedRowCount;
   private final Queue<RefusedWrite> refusedWrites = new ArrayDeque<>();
-  private Supplier<Optional<Writer>> fallbackSupplier;
-  private Writer fallback;
+  private Consumer<String> refusalHandler;
+  private Runnable sendListener = () -> {};
   private long retainedByteCount;
 
   Writer(Table table, Handle handle, Predicate<RowError> isTolerated) {
@@ -56,17 +55,17 @@ public final class Writer implements AutoCloseable {
   }
 
   /**
-   * For connectors, before the first write. If a tablet refuses rows of {@link #writeRow} as
-   * superseded, they are written in order to the writer from {@code fallbackSupplier}, which is
-   * called after each such refusal and always gives the same writer. If it gives none, the refusal
-   * is thrown.
-   *
-   * <p>Thus a job with {@link TaskAttempt#SHARED_JOB_ID} continues under its own ID for as long as
-   * its scheduler confirms that it runs. A tablet that has refused one write refuses all later
-   * ones, so each key keeps its order.
+   * If a tablet refuses rows of {@link #writeRow} as superseded, {@code handler} gets its message
+   * once no write is in progress. Unless it throws, the rows are sent again. A tablet that has
+   * refused one write refuses all later ones until then, so each key keeps its order.
    */
-  public void setFallback(Supplier<Optional<Writer>> fallbackSupplier) {
-    this.fallbackSupplier = fallbackSupplier;
+  void setRefusalHandler(Consumer<String> handler) {
+    refusalHandler = handler;
+  }
+
+  /** For connectors. {@code listener} runs before rows of {@link #writeRow} leave the buffer. */
+  public void setSendListener(Runnable listener) {
+    sendListener = listener;
   }
 
   /** Starts to write a batch. Takes its buffers without a copy, and leaves {@code rows} empty. */
@@ -132,6 +131,21 @@ public final class Writer implements AutoCloseable {
   /** Waits until all earlier rows are durable. Throws the first failure, after waiting for all. */
   public void flush() {
     startBufferedWrite();
+    do {
+      finishPendingWrites();
+      resendRefusedWrites();
+    } while (!pendingWrites.isEmpty());
+  }
+
+  /** Calls {@link #flush}. To abandon the writes instead, close the client. */
+  @Override
+  public void close() {
+    try (handle) {
+      flush();
+    }
+  }
+
+  private void finishPendingWrites() {
     NyalaException firstError = null;
     for (int count = pendingWrites.size(); count > 0; count--) {
       try {
@@ -150,26 +164,15 @@ public final class Writer implements AutoCloseable {
     if (firstError != null) {
       throw firstError;
     }
-    resendRefusedWrites();
-    if (fallback != null) {
-      fallback.flush();
-    }
-  }
-
-  /** Calls {@link #flush}. To abandon the writes instead, close the client. */
-  @Override
-  public void close() {
-    try (handle) {
-      flush();
-    }
   }
 
   private void startBufferedWrite() {
     if (bufferedValues.getByteCount() > 0) {
+      sendListener.run();
       WriteFuture write =
           table.startValueWrite(handle, bufferedOperation, bufferedColumns, bufferedValues);
       Rows rows = null;
-      if (fallbackSupplier != null) {
+      if (refusalHandler != null) {
         rows = new Rows(bufferedOperation, bufferedColumns, bufferedValues.copyValues());
         retainedByteCount += rows.values().getByteCount();
       }
@@ -255,25 +258,18 @@ public final class Writer implements AutoCloseable {
   }
 
   private void resendRefusedWrites() {
-    if (!refusedWrites.isEmpty()) {
-      String message = refusedWrites.element().message();
-      fallback =
-          fallbackSupplier
-              .get()
-              .orElseThrow(() -> new NyalaException(NyalaException.Code.INVALID_ARGUMENT, message));
-    }
-    if (fallback == null) {
+    if (refusedWrites.isEmpty()) {
       return;
     }
-    fallback.sendBufferedRows();
+    finishPendingWrites();
+    refusalHandler.accept(refusedWrites.element().message());
     while (!refusedWrites.isEmpty()) {
       RefusedWrite refusedWrite = refusedWrites.element();
       Rows rows = refusedWrite.rows();
       WriteFuture write =
-          fallback.table.startValueWrite(
-              fallback.handle, rows.operation(), rows.columns(), rows.values());
-      fallback.pendingWrites.add(
-          new PendingWrite(write, refusedWrite.callbacksByRowIndex(), false, null));
+          table.startValueWrite(handle, rows.operation(), rows.columns(), rows.values());
+      retainedByteCount += rows.values().getByteCount();
+      pendingWrites.add(new PendingWrite(write, refusedWrite.callbacksByRowIndex(), false, rows));
       refusedWrites.remove();
     }
   }

@@ -180,6 +180,25 @@ class ClientTest {
   }
 
   @Test
+  void retryReportsIgnoredRows() {
+    Table table = client.createTable(definition.setReplicationFactor(1).setVersionColumn("amount"));
+    Writer writer = table.createWriter();
+    IntStream.range(0, 100).forEach(id -> writer.writeRow(Operation.INSERT, COLUMNS, id, 5));
+    writer.flush();
+    OutcomeUnknownException error;
+    CLUSTER.controlServer("pause");
+    try {
+      IntStream.range(0, 100).forEach(id -> writer.writeRow(Operation.UPSERT, COLUMNS, id, 3 + id));
+      Thread.currentThread().interrupt();
+      error = assertThrows(OutcomeUnknownException.class, writer::flush);
+    } finally {
+      Thread.interrupted();
+      CLUSTER.controlServer("resume");
+    }
+    assertThat(error.retryForResult(Duration.ofMinutes(1)).ignoredRows()).containsExactly(0L, 1L);
+  }
+
+  @Test
   void outcomeStaysUnknownAfterTheClientIsClosed() {
     Writer writer = client.createTable(definition.setReplicationFactor(1)).createWriter();
     IntStream.range(0, 100).forEach(id -> writer.writeRow(Operation.INSERT, COLUMNS, id, 0));

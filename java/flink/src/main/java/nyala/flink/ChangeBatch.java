@@ -4,8 +4,17 @@ import java.io.Serializable;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The merged changes of distinct primary keys. Part of a checkpoint. */
-record ChangeBatch(RowLayout layout, List<KeyChanges> keys) implements Serializable {
+/**
+ * The merged changes of distinct primary keys. Part of a checkpoint.
+ *
+ * @param progress may be null, as in a checkpoint of release 0.5.0
+ */
+record ChangeBatch(RowLayout layout, List<KeyChanges> keys, Progress progress)
+    implements Serializable {
+  ChangeBatch(RowLayout layout, List<KeyChanges> keys) {
+    this(layout, keys, null);
+  }
+
   /**
    * Returns the changes under the names that their columns have in {@code target}, without the
    * values of the columns that it lacks. Returns null if it lacks one of the key columns, or has

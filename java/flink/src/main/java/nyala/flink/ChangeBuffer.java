@@ -1,6 +1,10 @@
 package nyala.flink;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -95,6 +99,23 @@ final class ChangeBuffer {
     KeyChanges changes = changesByKey.values().iterator().next();
     Object[] row = changes.retraction != null ? changes.retraction : changes.rows.get(0);
     return layout.keyIndexes().stream().map(index -> row[index]).toArray();
+  }
+
+  /** The result depends only on the set of keys, and is the same in every process. */
+  long computeKeyChecksum() {
+    long checksum = 0;
+    for (List<Object> key : changesByKey.keySet()) {
+      List<Object> values =
+          key.stream()
+              .map(
+                  value ->
+                      value instanceof ByteBuffer bytes
+                          ? UTF_8.decode(Base64.getEncoder().encode(bytes.duplicate()))
+                          : value)
+              .toList();
+      checksum += TaskAttempts.hashId(values.toString());
+    }
+    return checksum;
   }
 
   /** Empties the buffer. The batches have disjoint keys, so their order is irrelevant. */

@@ -27,9 +27,7 @@ record ChangelogSinkProvider(
   public DataStreamSink<?> consumeDataStream(ProviderContext context, DataStream<RowData> input) {
     PlannerInternals.InputPlan plan = PlannerInternals.analyzeInput(context, keyIndexes);
     checkUpdateBefore(plan);
-    if (!plan.mode().containsOnly(RowKind.INSERT)) {
-      PlannerInternals.preserveUnionOrder(input);
-    }
+    PlannerInternals.preserveUnionOrder(input, plan.mode().containsOnly(RowKind.INSERT));
     sink.updatesKeepKeys = plan.updatesKeepKeys();
     sink.hasDerivedDeletes = plan.hasDerivedDeletes();
     StreamExecutionEnvironment job = input.getExecutionEnvironment();
@@ -46,24 +44,42 @@ record ChangelogSinkProvider(
 
     int parallelism = getParallelism().orElse(input.getParallelism());
     boolean isParallelismFixed = getParallelism().isPresent();
+    // Flink would distribute the rows round-robin, which reorders those of a key.
+    boolean changesParallelism =
+        parallelism != (input.getParallelism() > 0 ? input.getParallelism() : job.getParallelism())
+            && isParallelismFixed;
     DataStreamSink<RowData> operator;
+    String nameSuffix = "";
     if (!isDeferred) {
-      operator = input.sinkTo(sink.createUndeferredSink());
+      var rows = changesParallelism ? PrimaryKeyHasher.partitionByKey(sink, input) : input;
+      operator = rows.sinkTo(sink.createUndeferredSink());
     } else if (plan.mode().containsOnly(RowKind.INSERT)) {
       // Flink derives an operator's ID from the number of operators that are chained to it. This
       // one replaces the undeferred sink in the chain, so the savepoints of such a job still apply.
       var forwarded = input.map(row -> row, input.getType()).name("NyalaSinkInput");
       context.generateUid("sink-input").ifPresent(forwarded::uid);
-      forwarded.getTransformation().setParallelism(parallelism, isParallelismFixed);
+      forwarded
+          .getTransformation()
+          .setParallelism(
+              input.getParallelism(), input.getTransformation().isParallelismConfigured());
+      if (changesParallelism) {
+        forwarded.startNewChain(); // The undeferred sink is not chained either.
+      }
       operator = forwarded.sinkTo(new DeferredSink<>(sink, /* alwaysShuffles= */ true));
     } else {
-      operator = input.sinkTo(new DeferredSink<>(sink));
+      boolean shufflesSerialInput =
+          input.getParallelism() == 1
+              && options
+                  .getOptional(NyalaTableFactory.SHUFFLE_SERIAL_INPUT)
+                  .orElseGet(() -> !SavepointLayout.restoresUnshuffledSink(job, context.getName()));
+      nameSuffix = shufflesSerialInput ? SavepointLayout.SHUFFLED_NAME_SUFFIX : "";
+      operator = input.sinkTo(new DeferredSink<>(sink, shufflesSerialInput));
     }
     if (isDeferred && !hasCheckpoints && isRestored(job)) {
       parallelism = 1; // See DeferredSink.createCommitter().
       isParallelismFixed = true;
     }
-    operator.name(context.getName()).setDescription(context.getDescription());
+    operator.name(context.getName() + nameSuffix).setDescription(context.getDescription());
     context.generateUid("sink").ifPresent(operator::uid);
     operator.getTransformation().setParallelism(parallelism, isParallelismFixed);
     return operator;

@@ -1,13 +1,16 @@
 package nyala.flink;
 
 import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.sink2.CommitterInitContext;
 import org.apache.flink.api.connector.sink2.Sink;
 import org.apache.flink.api.connector.sink2.SinkWriter;
+import org.apache.flink.api.connector.sink2.StatefulSinkWriter;
 import org.apache.flink.api.connector.sink2.SupportsCommitter;
+import org.apache.flink.api.connector.sink2.SupportsWriterState;
 import org.apache.flink.api.connector.sink2.WriterInitContext;
 import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.dag.Transformation;
@@ -23,6 +26,7 @@ import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.source.legacy.InputFormatSourceFunction;
 import org.apache.flink.streaming.api.transformations.LegacySourceTransformation;
 import org.apache.flink.streaming.api.transformations.WithBoundedness;
+import org.apache.flink.util.InstantiationUtil;
 
 /**
  * Stores a changelog in each checkpoint, and writes it once that checkpoint has completed.
@@ -32,7 +36,10 @@ import org.apache.flink.streaming.api.transformations.WithBoundedness;
  * committable is a serialized {@link ChangeBatch}.
  */
 final class DeferredSink<T>
-    implements Sink<T>, SupportsCommitter<byte[]>, SupportsPreWriteTopology<T> {
+    implements Sink<T>,
+        SupportsCommitter<byte[]>,
+        SupportsPreWriteTopology<T>,
+        SupportsWriterState<T, WriterState> {
   private static final long serialVersionUID = 1;
   private static final Set<String> NO_RESTART_STRATEGIES = Set.of("disable", "none", "off");
 
@@ -54,8 +61,12 @@ final class DeferredSink<T>
   @Override
   public DataStream<T> addPreWriteTopology(DataStream<T> input) {
     checkJobSettings(input);
-    sink.submission = JobSubmission.recordSubmission(sink, input.getExecutionEnvironment());
-    return input.getParallelism() == 1 && !alwaysShuffles ? input : partitionByKey(input);
+    sink.recordSubmission(input.getExecutionEnvironment());
+    // Subtasks commit in any order, so one of them must get all changes of a key, even if the
+    // source moves that key to another subtask.
+    return input.getParallelism() == 1 && !alwaysShuffles
+        ? input
+        : PrimaryKeyHasher.partitionByKey(sink, input);
   }
 
   static boolean hasRestartStrategy(StreamExecutionEnvironment job) {
@@ -86,20 +97,33 @@ final class DeferredSink<T>
     }
   }
 
-  /**
-   * Subtasks commit in any order, so one of them must get all changes of a key, even if the source
-   * moves that key to another subtask. The result is not keyed, because the sink has no keyed
-   * state.
-   */
-  private DataStream<T> partitionByKey(DataStream<T> input) {
-    return new DataStream<>(
-        input.getExecutionEnvironment(),
-        input.keyBy(new PrimaryKeyHasher<>(sink), Types.INT).getTransformation());
+  @Override
+  public SinkWriter<T> createWriter(WriterInitContext context) {
+    return restoreWriter(context, List.of());
   }
 
   @Override
-  public SinkWriter<T> createWriter(WriterInitContext context) {
-    return new DeferredSinkWriter<>(sink);
+  public StatefulSinkWriter<T, WriterState> restoreWriter(
+      WriterInitContext context, Collection<WriterState> states) {
+    ProgressTracker.checkRestore(sink, states);
+    return new DeferredSinkWriter<>(
+        sink,
+        states,
+        context.getTaskInfo().getNumberOfParallelSubtasks(),
+        hasCheckpoints ? null : new ReplayGuard(sink, context));
+  }
+
+  @Override
+  public SimpleVersionedSerializer<WriterState> getWriterStateSerializer() {
+    return new WriterState.Serializer();
+  }
+
+  static <S> S deserializeObject(byte[] bytes, Class<S> type) throws IOException {
+    try {
+      return type.cast(InstantiationUtil.deserializeObject(bytes, type.getClassLoader()));
+    } catch (ClassNotFoundException error) {
+      throw new IOException("the checkpoint is from an incompatible Nyala sink", error);
+    }
   }
 
   /**
@@ -120,7 +144,10 @@ final class DeferredSink<T>
                       ? "'sink.parallelism'='1'"
                       : "the sink's parallelism to 1")));
     }
-    return new BatchCommitter(new TableConnection(sink, context, context.metricGroup()));
+    return new BatchCommitter(
+        sink,
+        context.getTaskInfo().getNumberOfParallelSubtasks(),
+        new TableConnection(sink, context, context.metricGroup()));
   }
 
   @Override

@@ -13,12 +13,14 @@ import nyala.client.Client;
 import nyala.client.NyalaException;
 import nyala.client.Table;
 import org.apache.flink.api.connector.sink2.CommittingSinkWriter;
+import org.apache.flink.api.connector.sink2.StatefulSinkWriter;
 import org.apache.flink.types.RowKind;
 import org.apache.flink.util.InstantiationUtil;
 import org.apache.flink.util.function.FunctionUtils;
 
 /** Collects the changes of one subtask of a {@link DeferredSink} between two checkpoints. */
-final class DeferredSinkWriter<T> implements CommittingSinkWriter<T, byte[]> {
+final class DeferredSinkWriter<T>
+    implements CommittingSinkWriter<T, byte[]>, StatefulSinkWriter<T, WriterState> {
   // The subtasks of a task manager share its heap.
   private static final AtomicLong TOTAL_BYTE_COUNT = new AtomicLong();
 
@@ -27,20 +29,35 @@ final class DeferredSinkWriter<T> implements CommittingSinkWriter<T, byte[]> {
   private final Table table;
   private final RowLayout layout;
   private final ChangeBuffer changes;
+  private final ProgressTracker progressTracker;
+  private final ReplayGuard replayGuard; // Null if the job has checkpoints.
+  private List<KeyChanges> postponedKeys = List.of(); // Of the last committables.
+  private long keyChecksum;
   private long reservedByteCount;
   private boolean hasInputEnded;
 
-  DeferredSinkWriter(NyalaSink<T> sink) {
+  DeferredSinkWriter(
+      NyalaSink<T> sink, Collection<WriterState> states, int parallelism, ReplayGuard replayGuard) {
     this.sink = sink;
+    this.replayGuard = replayGuard;
     client = Client.connect(sink.clientOptions);
     try {
       table = client.openTable(sink.tableName);
       layout = RowLayout.resolveColumns(sink, client.readClusterId(), table);
+      progressTracker =
+          new ProgressTracker(
+              states.stream().map(WriterState::progress).toList(),
+              table.readLatestTimestamp(null),
+              parallelism,
+              sink.graphId);
     } catch (RuntimeException error) {
       client.close();
       throw error;
     }
     changes = new ChangeBuffer(table, layout, sink.skipsRejectedRows);
+    states.stream()
+        .filter(state -> state.progress().keepsSubtasks(sink, parallelism))
+        .forEach(state -> state.postponedKeys().forEach(changes::restoreRetraction));
   }
 
   @Override
@@ -72,29 +89,48 @@ final class DeferredSinkWriter<T> implements CommittingSinkWriter<T, byte[]> {
 
   @Override
   public Collection<byte[]> prepareCommit() throws IOException, InterruptedException {
-    if (changes.getByteCount() == 0) {
-      return List.of();
+    List<byte[]> committables = List.of();
+    if (changes.getByteCount() > 0) {
+      committables = serializeChanges();
+    } else if (progressTracker.needsCommittable()) {
+      Progress progress = progressTracker.advanceSequence(hasInputEnded);
+      committables =
+          List.of(InstantiationUtil.serializeObject(new ChangeBatch(layout, List.of(), progress)));
     }
-    RowLayout currentLayout = readCurrentLayout();
-    List<byte[]> committables = new ArrayList<>();
-    final List<KeyChanges> postponedKeys =
-        changes.postponeRetractions(hasInputEnded || !sink.postponesUpdateBefore);
-    changes.drainBatches(
-        FunctionUtils.uncheckedConsumer(
-            batch -> {
-              checkValues(batch);
-              committables.add(
-                  InstantiationUtil.serializeObject(new ChangeBatch(currentLayout, batch.keys())));
-            }));
-    postponedKeys.forEach(changes::restoreRetraction);
-    updateReservation(changes.getByteCount());
+    if (hasInputEnded && replayGuard != null) {
+      replayGuard.checkFinalWrite(table, keyChecksum);
+    }
     return committables;
+  }
+
+  @Override
+  public List<WriterState> snapshotState(long checkpointId) {
+    return List.of(new WriterState(progressTracker.createSnapshot(), postponedKeys));
   }
 
   @Override
   public void close() {
     updateReservation(0);
     client.close();
+  }
+
+  private List<byte[]> serializeChanges() throws IOException, InterruptedException {
+    RowLayout currentLayout = readCurrentLayout();
+    Progress progress = progressTracker.advanceSequence(hasInputEnded);
+    keyChecksum += replayGuard == null ? 0 : changes.computeKeyChecksum();
+    List<byte[]> committables = new ArrayList<>();
+    postponedKeys = changes.postponeRetractions(hasInputEnded || !sink.postponesUpdateBefore);
+    changes.drainBatches(
+        FunctionUtils.uncheckedConsumer(
+            batch -> {
+              checkValues(batch);
+              committables.add(
+                  InstantiationUtil.serializeObject(
+                      new ChangeBatch(currentLayout, batch.keys(), progress)));
+            }));
+    postponedKeys.forEach(changes::restoreRetraction);
+    updateReservation(changes.getByteCount());
+    return committables;
   }
 
   /**

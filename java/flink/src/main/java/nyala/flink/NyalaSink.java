@@ -4,15 +4,19 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Supplier;
 import nyala.client.ClientOptions;
 import org.apache.flink.api.connector.sink2.Committer;
 import org.apache.flink.api.connector.sink2.CommitterInitContext;
 import org.apache.flink.api.connector.sink2.Sink;
 import org.apache.flink.api.connector.sink2.SinkWriter;
+import org.apache.flink.api.connector.sink2.StatefulSinkWriter;
 import org.apache.flink.api.connector.sink2.SupportsCommitter;
+import org.apache.flink.api.connector.sink2.SupportsWriterState;
 import org.apache.flink.api.connector.sink2.WriterInitContext;
 import org.apache.flink.core.io.SimpleVersionedSerializer;
 import org.apache.flink.runtime.execution.SuppressRestartsException;
@@ -27,7 +31,10 @@ import org.apache.flink.util.function.SerializableFunction;
  * completed, because a replay may emit other rows. See docs/flink.md.
  */
 public final class NyalaSink<T>
-    implements Sink<T>, SupportsCommitter<byte[]>, SupportsPreWriteTopology<T> {
+    implements Sink<T>,
+        SupportsCommitter<byte[]>,
+        SupportsPreWriteTopology<T>,
+        SupportsWriterState<T, WriterState> {
   private static final long serialVersionUID = 1;
 
   final ClientOptions clientOptions;
@@ -43,12 +50,15 @@ public final class NyalaSink<T>
   // Set if the rows are written at once only because the job was submitted without restarts.
   boolean refusesReplay;
   boolean restoresIntoOtherTable;
+  boolean allowsOlderCheckpoint;
   Set<String> declaredPrimaryKey = Set.of();
   Duration maxBufferDelay = Duration.ofMillis(100);
   boolean skipsRejectedRows;
   String writerName;
   boolean fencesOtherJobs = true;
   JobSubmission submission; // May be null.
+  // Tells the submissions of a fixed job ID apart. The failover of a job master keeps it.
+  UUID graphId;
   // Whether a checkpoint can separate an UPDATE_BEFORE from its UPDATE_AFTER.
   boolean postponesUpdateBefore;
   private DeferredSink<T> deferredSink; // Null unless Flink runs this sink itself, and defers it.
@@ -87,12 +97,20 @@ public final class NyalaSink<T>
 
   /**
    * Fences the earlier jobs whose sinks have this name, even if they still run. Without a name, the
-   * job fences only those without a name that have ended. With the empty name it fences none, and
-   * the process that submits it need not be able to read the table.
+   * job fences only those without a name that have ended. With the empty name it fences none.
    */
   public NyalaSink<T> setWriterName(String name) {
     fencesOtherJobs = name == null || !name.isEmpty();
     writerName = fencesOtherJobs ? name : null;
+    return this;
+  }
+
+  /**
+   * Lets a job start from a checkpoint or savepoint although later ones have been written. Their
+   * rows stay, unless the replay writes or deletes the same keys.
+   */
+  public NyalaSink<T> setAllowsOlderCheckpoint(boolean allowsOlderCheckpoint) {
+    this.allowsOlderCheckpoint = allowsOlderCheckpoint;
     return this;
   }
 
@@ -115,15 +133,33 @@ public final class NyalaSink<T>
     if (isDeferred) {
       deferredSink.checkJobSettings(input);
     }
-    submission = JobSubmission.recordSubmission(this, job);
+    recordSubmission(job);
     return input;
+  }
+
+  void recordSubmission(StreamExecutionEnvironment job) {
+    submission = JobSubmission.recordSubmission(this, job);
+    graphId = UUID.randomUUID();
   }
 
   @Override
   public SinkWriter<T> createWriter(WriterInitContext context) {
-    return deferredSink == null
-        ? new NyalaSinkWriter<>(this, context)
-        : deferredSink.createWriter(context);
+    return restoreWriter(context, List.of());
+  }
+
+  @Override
+  public StatefulSinkWriter<T, WriterState> restoreWriter(
+      WriterInitContext context, Collection<WriterState> states) {
+    if (deferredSink != null) {
+      return deferredSink.restoreWriter(context, states);
+    }
+    ProgressTracker.checkRestore(this, states);
+    return new NyalaSinkWriter<>(this, context);
+  }
+
+  @Override
+  public SimpleVersionedSerializer<WriterState> getWriterStateSerializer() {
+    return new WriterState.Serializer();
   }
 
   @Override

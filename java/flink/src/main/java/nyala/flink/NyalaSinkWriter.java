@@ -5,12 +5,13 @@ import java.util.List;
 import nyala.client.Operation;
 import org.apache.flink.api.common.operators.ProcessingTimeService;
 import org.apache.flink.api.connector.sink2.CommittingSinkWriter;
+import org.apache.flink.api.connector.sink2.StatefulSinkWriter;
 import org.apache.flink.api.connector.sink2.WriterInitContext;
-import org.apache.flink.runtime.execution.SuppressRestartsException;
 import org.apache.flink.types.RowKind;
 
 /** One subtask of a {@link NyalaSink}. Has no state of its own at a checkpoint. */
-final class NyalaSinkWriter<T> implements CommittingSinkWriter<T, byte[]> {
+final class NyalaSinkWriter<T>
+    implements CommittingSinkWriter<T, byte[]>, StatefulSinkWriter<T, WriterState> {
   private static final long MAX_CHANGE_BUFFER_BYTES = 8 << 20;
 
   private final NyalaSink<T> sink;
@@ -23,17 +24,16 @@ final class NyalaSinkWriter<T> implements CommittingSinkWriter<T, byte[]> {
   private boolean isTimerPending;
 
   NyalaSinkWriter(NyalaSink<T> sink, WriterInitContext context) {
-    if (sink.refusesReplay && context.getTaskInfo().getAttemptNumber() > 0) {
-      throw new SuppressRestartsException(
-          new IllegalStateException(
-              "the job was submitted without checkpoints or a restart strategy, so table '"
-                  + sink.tableName
-                  + "' may have rows of the failed attempt; set execution.checkpointing.interval,"
-                  + " or "
-                  + sink.describeUndeferredOption()));
-    }
     this.sink = sink;
     connection = new TableConnection(sink, context, context.metricGroup());
+    try {
+      if (sink.refusesReplay) {
+        new ReplayGuard(sink, context).checkFirstAttempt(connection.getTable());
+      }
+    } catch (RuntimeException error) {
+      connection.close();
+      throw error;
+    }
     layout = connection.getLayout();
     changes = new ChangeBuffer(connection.getTable(), layout, sink.skipsRejectedRows);
     timers = context.getProcessingTimeService();
@@ -65,6 +65,11 @@ final class NyalaSinkWriter<T> implements CommittingSinkWriter<T, byte[]> {
 
   @Override
   public Collection<byte[]> prepareCommit() {
+    return List.of();
+  }
+
+  @Override
+  public List<WriterState> snapshotState(long checkpointId) {
     return List.of();
   }
 

@@ -33,8 +33,12 @@ public final class NyalaTableFactory implements DynamicTableSinkFactory {
       ConfigOptions.key("sink.writer-name").stringType().noDefaultValue();
   static final ConfigOption<Boolean> DEFER_UNTIL_CHECKPOINT =
       ConfigOptions.key("sink.defer-until-checkpoint").booleanType().noDefaultValue();
+  static final ConfigOption<Boolean> SHUFFLE_SERIAL_INPUT =
+      ConfigOptions.key("sink.shuffle-serial-input").booleanType().noDefaultValue();
   private static final ConfigOption<Boolean> RESTORE_INTO_OTHER_TABLE =
       ConfigOptions.key("sink.restore-into-other-table").booleanType().defaultValue(false);
+  private static final ConfigOption<Boolean> ALLOW_OLDER_CHECKPOINT =
+      ConfigOptions.key("sink.allow-older-checkpoint").booleanType().defaultValue(false);
 
   @Override
   public String factoryIdentifier() {
@@ -57,6 +61,8 @@ public final class NyalaTableFactory implements DynamicTableSinkFactory {
         WRITER_NAME,
         DEFER_UNTIL_CHECKPOINT,
         RESTORE_INTO_OTHER_TABLE,
+        ALLOW_OLDER_CHECKPOINT,
+        SHUFFLE_SERIAL_INPUT,
         FactoryUtil.SINK_PARALLELISM);
   }
 
@@ -76,6 +82,7 @@ public final class NyalaTableFactory implements DynamicTableSinkFactory {
     options.getOptional(WRITER_NAME).ifPresent(sink::setWriterName);
     sink.retractionMode = options.get(RETRACTION_MODE);
     sink.restoresIntoOtherTable = options.get(RESTORE_INTO_OTHER_TABLE);
+    sink.setAllowsOlderCheckpoint(options.get(ALLOW_OLDER_CHECKPOINT));
     return sink.setSkipsRejectedRows(options.get(SKIP_REJECTED_ROWS));
   }
 }

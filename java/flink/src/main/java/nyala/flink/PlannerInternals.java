@@ -11,6 +11,7 @@ import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.transformations.PartitionTransformation;
 import org.apache.flink.streaming.api.transformations.UnionTransformation;
 import org.apache.flink.streaming.runtime.partitioner.GlobalPartitioner;
+import org.apache.flink.streaming.runtime.partitioner.RescalePartitioner;
 import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.connector.ProviderContext;
 import org.apache.flink.types.RowKind;
@@ -98,11 +99,14 @@ final class PlannerInternals {
 
   /**
    * A union has the parallelism of its first input, and Flink distributes an input with another one
-   * round-robin. A retraction can then overtake its row, which stays for good. This sends each such
-   * input of a union before {@code input} to one subtask instead. No operator ID changes.
+   * round-robin. A change can then overtake an earlier one of its key. This sends each such input
+   * of a union before {@code input} to one subtask instead. No operator ID changes.
+   *
+   * <p>With {@code hasOnlyInserts}, an input with a higher parallelism keeps all subtasks busy:
+   * each of its own sends to a fixed one.
    */
   @SuppressWarnings("unchecked") // The type of UnionTransformation.inputs.
-  static void preserveUnionOrder(DataStream<?> input) {
+  static void preserveUnionOrder(DataStream<?> input, boolean hasOnlyInserts) {
     int defaultParallelism = input.getExecutionEnvironment().getParallelism();
     ToIntFunction<Transformation<?>> getParallelism =
         node -> node.getParallelism() > 0 ? node.getParallelism() : defaultParallelism;
@@ -117,7 +121,13 @@ final class PlannerInternals {
                     branch instanceof PartitionTransformation
                             || getParallelism.applyAsInt(branch) == getParallelism.applyAsInt(node)
                         ? branch
-                        : new PartitionTransformation<>(branch, new GlobalPartitioner<>()));
+                        : new PartitionTransformation<>(
+                            branch,
+                            hasOnlyInserts
+                                    && getParallelism.applyAsInt(branch)
+                                        > getParallelism.applyAsInt(node)
+                                ? new RescalePartitioner<>()
+                                : new GlobalPartitioner<>()));
       } catch (ReflectiveOperationException error) {
         throw new IllegalStateException(
             "the Nyala sink does not support this Flink's unions", error);

@@ -4,7 +4,9 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import nyala.client.Client;
+import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.java.functions.KeySelector;
+import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.util.function.SerializableFunction;
 
 /**
@@ -18,6 +20,13 @@ final class PrimaryKeyHasher<T> implements KeySelector<T, Integer> {
 
   PrimaryKeyHasher(NyalaSink<T> sink) {
     this.sink = sink;
+  }
+
+  /** The result is not keyed, because the sink has no keyed state. */
+  static <T> DataStream<T> partitionByKey(NyalaSink<T> sink, DataStream<T> input) {
+    return new DataStream<>(
+        input.getExecutionEnvironment(),
+        input.keyBy(new PrimaryKeyHasher<>(sink), Types.INT).getTransformation());
   }
 
   @Override

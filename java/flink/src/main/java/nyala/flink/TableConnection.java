@@ -1,11 +1,11 @@
 package nyala.flink;
 
 import java.util.List;
-import java.util.Optional;
 import nyala.client.Client;
 import nyala.client.NyalaException;
 import nyala.client.Operation;
 import nyala.client.RowError;
+import nyala.client.SharedFence;
 import nyala.client.Table;
 import nyala.client.TaskAttempt;
 import nyala.client.Writer;
@@ -27,10 +27,6 @@ final class TableConnection implements AutoCloseable {
   private final Client client;
   private final Table table;
   private final Writer writer;
-  private final JobMasterProbe jobMaster;
-  private final TaskAttempt attempt;
-  private Client fallbackClient;
-  private Writer fallbackWriter;
   private RowLayout layout;
   // Of the write whose errors the writer is reporting. It has only deletes, or none.
   private int rejectedDeleteCount;
@@ -44,22 +40,15 @@ final class TableConnection implements AutoCloseable {
       sentCounter = metrics.counter("numRecordsSend");
       rejectedCounter = metrics.counter("numRecordsSendErrors");
     }
-    jobMaster = JobMasterProbe.createProbe(context);
     client = Client.connect(sink.clientOptions);
     try {
       table = client.openTable(sink.tableName);
       layout = RowLayout.resolveColumns(sink, client.readClusterId(), table);
-      attempt = TaskAttempts.createAttempt(sink, context, metrics, table.readLatestTimestamp(null));
-      // A paused attempt may have read its timestamp after those of the next execution graph.
-      jobMaster.checkAttemptIsCurrent();
-      boolean isShared =
-          sink.submission != null && !JobSubmission.isExclusive(sink) && layout.versionIndex() < 0;
-      client.setTaskAttempt(
-          isShared ? TaskAttempts.createSharedAttempt(attempt, sink.submission) : attempt);
-      writer = createWriter(table);
-      if (isShared) {
-        writer.setFallback(this::openFallbackWriter);
-      }
+      writer =
+          sink.requiresSafeDeletes()
+              ? table.createWriter(this::tolerateError, layout.columns())
+              : table.createWriter(this::tolerateError);
+      fenceWriter(context, metrics);
     } catch (RuntimeException error) {
       client.close();
       throw error;
@@ -153,32 +142,27 @@ final class TableConnection implements AutoCloseable {
   @Override
   public void close() {
     client.close();
-    if (fallbackClient != null) {
-      fallbackClient.close();
-    }
   }
 
-  private Writer createWriter(Table target) {
-    return sink.requiresSafeDeletes()
-        ? target.createWriter(this::tolerateError, layout.columns())
-        : target.createWriter(this::tolerateError);
-  }
-
-  /** A later job has written to a tablet. This one continues there only while it runs. */
-  private Optional<Writer> openFallbackWriter() {
-    if (fallbackClient == null) {
-      fallbackClient = Client.connect(sink.clientOptions);
-      fallbackClient.setTaskAttempt(attempt);
-    }
-    if (fallbackWriter == null) {
-      Table fallbackTable = fallbackClient.openTable(sink.tableName);
-      if (fallbackTable.getId() != table.getId()) {
-        throw new IllegalStateException("table '" + sink.tableName + "' has been replaced");
-      }
-      fallbackWriter = createWriter(fallbackTable);
-    }
+  private void fenceWriter(InitContext context, MetricGroup metrics) {
+    JobMasterProbe jobMaster = JobMasterProbe.createProbe(context);
+    TaskAttempt attempt =
+        TaskAttempts.createAttempt(sink, context, metrics, table.readLatestTimestamp(null));
+    // A paused attempt may have read its timestamp after those of its successors.
     jobMaster.checkAttemptIsCurrent();
-    return Optional.of(fallbackWriter);
+    if (sink.submission == null || JobSubmission.isExclusive(sink) || layout.versionIndex() >= 0) {
+      client.setTaskAttempt(attempt);
+      return;
+    }
+    long schedulerId = SharedFence.generateId();
+    long startTimestamp = attempt.startTimestamp();
+    if (attempt.attemptNumber() == 0) {
+      schedulerId = attempt.schedulerId();
+      String name = "start-" + schedulerId + "-" + layout.clusterId() + "-" + layout.tableId();
+      startTimestamp = JobVariables.createVariables(context).setIfAbsent(name, startTimestamp);
+    }
+    SharedFence.fenceWriter(
+        client, table, writer, schedulerId, startTimestamp, jobMaster::checkAttemptIsCurrent);
   }
 
   /** {@code batch} is from a checkpoint of another statement, or the table has been altered. */

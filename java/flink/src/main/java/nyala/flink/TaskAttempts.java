@@ -23,7 +23,7 @@ final class TaskAttempts {
   static TaskAttempt createAttempt(
       NyalaSink<?> sink, InitContext context, MetricGroup metrics, long openTimestamp) {
     String writerName = sink.writerName;
-    String operatorId = metrics.getAllVariables().get("<operator_id>");
+    String operatorId = getOperatorId(metrics);
     int subtaskIndex = context.getTaskInfo().getIndexOfThisSubtask();
     return new TaskAttempt(
         hashId(writerName == null ? context.getJobInfo().getJobId() + operatorId : writerName),
@@ -35,14 +35,8 @@ final class TaskAttempts {
         context.getTaskInfo().getAttemptNumber());
   }
 
-  /** Returns the token that orders {@code attempt} among the jobs without a writer name. */
-  static TaskAttempt createSharedAttempt(TaskAttempt attempt, JobSubmission submission) {
-    return new TaskAttempt(
-        TaskAttempt.SHARED_JOB_ID,
-        attempt.schedulerId(),
-        computeStartTimestamp(submission, attempt.startTimestamp()),
-        hashId(attempt.jobId() + "_" + attempt.taskIndex()),
-        attempt.attemptNumber());
+  static String getOperatorId(MetricGroup metrics) {
+    return metrics.getAllVariables().get("<operator_id>");
   }
 
   private static long hashGraphId(MetricGroup metrics) {
@@ -61,7 +55,7 @@ final class TaskAttempts {
   }
 
   /** Never 0, because of the UUID's variant bits. */
-  private static long hashId(String id) {
+  static long hashId(String id) {
     return UUID.nameUUIDFromBytes(id.getBytes(UTF_8)).getLeastSignificantBits();
   }
 }

@@ -11,7 +11,7 @@ record UndeferredSink<T>(NyalaSink<T> sink) implements Sink<T>, SupportsPreWrite
   /** Flink calls this when the job is submitted. */
   @Override
   public DataStream<T> addPreWriteTopology(DataStream<T> input) {
-    sink.submission = JobSubmission.recordSubmission(sink, input.getExecutionEnvironment());
+    sink.recordSubmission(input.getExecutionEnvironment());
     return input;
   }
 

@@ -341,7 +341,7 @@ class DeferredSinkTest extends SinkTestBase {
             .addColumn("id", id -> id)
             .addColumn("amount", id -> id);
     sink.rowKindGetter = id -> RowKind.INSERT;
-    try (var writer = new DeferredSinkWriter<>(sink)) {
+    try (var writer = new DeferredSinkWriter<>(sink, List.of(), 1, null)) {
       writer.write(1L, null);
       writer.write(999L, null);
       assertThatThrownBy(writer::prepareCommit).hasMessageContainingAll("amount", "999");

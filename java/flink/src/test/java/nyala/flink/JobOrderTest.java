@@ -204,14 +204,14 @@ class JobOrderTest extends SinkTestBase {
   }
 
   @Test
-  void submissionNeedsTheClusterUnlessTheNameIsEmpty() {
+  void submissionNeedsTheClusterOnlyWithWriterName() {
     var options = new ClientOptions(CLUSTER.getMasters(), "/missing", Duration.ofSeconds(1));
     var job = createSerialJob();
     NyalaSink<Long> sink = new NyalaSink<Long>(options, name).addColumn("id", id -> id);
     job.fromData(1L).sinkTo(sink);
-    assertThatThrownBy(job::getExecutionPlan).hasMessageContaining("set an empty writer name");
+    assertThat(job.getExecutionPlan()).contains("Writer");
     var otherJob = createSerialJob();
-    otherJob.fromData(1L).sinkTo(sink.setWriterName(""));
-    assertThat(otherJob.getExecutionPlan()).contains("Writer");
+    otherJob.fromData(1L).sinkTo(sink.setWriterName("loader"));
+    assertThatThrownBy(otherJob::getExecutionPlan).hasMessageContaining("/missing");
   }
 }

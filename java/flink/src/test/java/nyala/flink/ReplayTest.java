@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -19,6 +20,9 @@ import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.runtime.jobgraph.JobGraph;
+import org.apache.flink.runtime.minicluster.MiniCluster;
+import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
@@ -36,8 +40,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReplayTest extends SinkTestBase {
   private static final Queue<Row> CHANGES = new ConcurrentLinkedQueue<>();
 
+  private static final Row FAILURE = Row.of(-1, 0);
+
   private final String name = UUID.randomUUID().toString();
   private final Map<String, String> settings = new HashMap<>();
+  private String sinkOptions = "";
   @TempDir Path directory;
 
   @BeforeEach
@@ -143,7 +150,7 @@ class ReplayTest extends SinkTestBase {
     assertThat(table.getRow(3)).isEmpty();
   }
 
-  /** Emits one of CHANGES before each barrier. */
+  /** Emits one of CHANGES before each barrier. It fails instead of emitting FAILURE. */
   private static final class QueuedChanges extends AbstractStreamOperator<Row>
       implements OneInputStreamOperator<Long, Row> {
     private static final long serialVersionUID = 1;
@@ -154,6 +161,9 @@ class ReplayTest extends SinkTestBase {
     @Override
     public void prepareSnapshotPreBarrier(long checkpointId) {
       Row change = CHANGES.poll();
+      if (FAILURE.equals(change)) {
+        throw new IllegalStateException("injected failure");
+      }
       if (change != null) {
         output.collect(new StreamRecord<>(change));
       }
@@ -169,7 +179,7 @@ class ReplayTest extends SinkTestBase {
             job,
             name,
             "id INT PRIMARY KEY NOT ENFORCED, total INT",
-            ", 'sink.retraction-mode'='delete'");
+            ", 'sink.retraction-mode'='delete'" + sinkOptions);
     createChangelogView(
         environment,
         "changes",
@@ -215,6 +225,30 @@ class ReplayTest extends SinkTestBase {
                     createChange(RowKind.UPDATE_BEFORE, 1),
                     createChange(RowKind.UPDATE_AFTER, 2))))
         .isFalse();
+  }
+
+  @Test
+  void restartWithinAnUpdateDoesNotDeleteTheRow() throws Exception {
+    settings.put("restart-strategy.fixed-delay.delay", "10ms");
+    settings.put("restart-strategy.type", "fixed-delay");
+    assertThat(
+            isRowDeletedBy(
+                List.of(
+                    createChange(RowKind.UPDATE_BEFORE, 0),
+                    FAILURE,
+                    createChange(RowKind.UPDATE_AFTER, 1))))
+        .isFalse();
+  }
+
+  @Test
+  void retractionBeforeRestartDeletesTheRow() throws Exception {
+    settings.put("restart-strategy.fixed-delay.delay", "10ms");
+    settings.put("restart-strategy.type", "fixed-delay");
+    Table table = createTableWithRow();
+    CHANGES.addAll(List.of(createChange(RowKind.UPDATE_BEFORE, 0), FAILURE));
+    JobClient job = startChangelogCopy("100ms");
+    waitWhileRunning(job, () -> table.getRow(1).isEmpty());
+    cancelJob(job);
   }
 
   /** An expected failure: after a whole interval, the new row counts as filtered out. */
@@ -270,19 +304,134 @@ class ReplayTest extends SinkTestBase {
     cancelJob(job);
   }
 
-  /** An expected failure: neither the savepoint nor the table lists the job's later rows. */
+  /** Runs a job with checkpoints until the table has {@code total} under {@code id}. */
+  private void writeRowAndCancel(Table table, int id, int total) throws Exception {
+    CHANGES.add(Row.of(id, total));
+    JobClient job = startChangelogCopy("100ms");
+    waitWhileRunning(
+        job,
+        () -> table.getRow(id).equals(Optional.of(Map.of("id", (long) id, "total", (long) total))));
+    cancelJob(job);
+  }
+
+  private void assertRestoreIsRefused() {
+    assertThatThrownBy(() -> startChangelogCopy("100ms").getJobExecutionResult().get())
+        .hasStackTraceContaining("has rows of a later checkpoint");
+  }
+
   @Test
-  void knownIssueRestoreOfOlderSavepointKeepsLaterRows() throws Exception {
+  void secondRestoreOfSavepointNeedsAnOption() throws Exception {
     Table table = createTableWithRow();
     settings.put("execution.state-recovery.path", saveChange(Row.of(2, 0)));
-    CHANGES.add(Row.of(3, 0));
-    JobClient first = startChangelogCopy("100ms");
-    waitWhileRunning(first, () -> table.getRow(3).isPresent());
-    cancelJob(first);
-    CHANGES.add(Row.of(4, 0));
-    JobClient second = startChangelogCopy("100ms");
-    waitWhileRunning(second, () -> table.getRow(4).isPresent());
-    cancelJob(second);
-    assertThat(table.getRow(3)).isPresent();
+    writeRowAndCancel(table, 2, 1);
+    assertRestoreIsRefused();
+    assertThat(table.getRow(2).orElseThrow()).containsEntry("total", 1L);
+    sinkOptions = ", 'sink.allow-older-checkpoint'='true'";
+    writeRowAndCancel(table, 3, 1);
+    assertThat(table.getRow(2).orElseThrow()).containsEntry("total", 0L);
+  }
+
+  @Test
+  void savepointOfJobThatContinuedIsRefused() throws Exception {
+    final Table table = createTableWithRow();
+    JobClient job = startChangelogCopy("100ms");
+    final String olderPath = waitForSavepoint(job, directory);
+    CHANGES.add(Row.of(2, 0));
+    waitWhileRunning(job, () -> table.getRow(2).isPresent());
+    final String lastPath = waitForSavepoint(job, directory);
+    cancelJob(job);
+    settings.put("execution.state-recovery.path", olderPath);
+    assertRestoreIsRefused();
+    // Neither other clients' writes nor a refused restore outdate a savepoint.
+    table.writeRow(Operation.UPSERT, List.of("id", "total"), 2, 7);
+    settings.put("execution.state-recovery.path", lastPath);
+    writeRowAndCancel(table, 3, 0);
+  }
+
+  /** The second savepoint has the batches of both, of which a restore has written the first. */
+  @Test
+  void savepointWithSeveralBatchesIsRestoredTwiceUnlessLaterRowsAreWritten() throws Exception {
+    final Table table = createTableWithRow();
+    JobClient job = startChangelogCopy("1h");
+    waitForSavepoint(job, directory);
+    for (int id = 2; id <= 3; id++) {
+      CHANGES.add(Row.of(id, 0));
+      settings.put("execution.state-recovery.path", waitForSavepoint(job, directory));
+    }
+    cancelJob(job);
+    for (int index = 0; index < 2; index++) {
+      JobClient restoredJob = startChangelogCopy("100ms");
+      waitForSavepoint(restoredJob, directory);
+      cancelJob(restoredJob);
+      assertThat(List.of(2, 3)).allMatch(id -> table.getRow(id).isPresent());
+    }
+  }
+
+  /** Fails the first attempt when it closes, which is after its final write. */
+  private static final class FailureAtClose extends RichFlatMapFunction<Long, Long> {
+    private static final long serialVersionUID = 1;
+    private final long replayedId;
+
+    FailureAtClose(long replayedId) {
+      this.replayedId = replayedId;
+    }
+
+    @Override
+    public void flatMap(Long id, Collector<Long> output) {
+      if (getRuntimeContext().getTaskInfo().getAttemptNumber() == 0) {
+        output.collect(id);
+      } else if (replayedId > 0) {
+        output.collect(replayedId);
+      }
+    }
+
+    @Override
+    public void close() {
+      if (getRuntimeContext().getTaskInfo().getAttemptNumber() == 0) {
+        throw new IllegalStateException("injected failure");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2})
+  void restartAfterTheFinalWriteNeedsTheSameKeys(long replayedId) throws Exception {
+    final Table table = createTable(name, "");
+    settings.put("restart-strategy.type", "fixed-delay");
+    settings.put("restart-strategy.fixed-delay.delay", "10ms");
+    var job = createJob();
+    job.fromSequence(1, 1).flatMap(new FailureAtClose(replayedId)).sinkTo(createIdSink(name));
+    if (replayedId == 1) {
+      job.execute();
+    } else {
+      assertThatThrownBy(job::execute).hasStackTraceContaining("during its final write");
+    }
+    assertThat(table.getRow(1)).isPresent();
+    assertThat(table.getRow(2)).isEmpty();
+  }
+
+  /** A new job master runs the stored graph again, with the same job ID and attempt numbers. */
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "fixed-delay"})
+  void jobWithoutCheckpointsIsNotRepeatedByAnotherJobMaster(String restartStrategy)
+      throws Exception {
+    createTable(name, "");
+    settings.put("restart-strategy.type", restartStrategy);
+    var job = createJob();
+    job.fromSequence(1, 1).sinkTo(createIdSink(name));
+    JobGraph graph = job.getStreamGraph().getJobGraph();
+    var configuration =
+        new MiniClusterConfiguration.Builder()
+            .setConfiguration(new Configuration((Configuration) job.getConfiguration()))
+            .withRandomPorts()
+            .build();
+    try (MiniCluster first = new MiniCluster(configuration);
+        MiniCluster second = new MiniCluster(configuration)) {
+      first.start();
+      first.executeJobBlocking(graph);
+      second.start();
+      assertThatThrownBy(() -> second.executeJobBlocking(graph))
+          .hasStackTraceContaining("may have rows of the failed attempt");
+    }
   }
 }

@@ -215,10 +215,10 @@ class RestoreTest extends SinkTestBase {
     assertThat(readRow()).containsEntry("note", 20L).containsEntry("weight", null);
   }
 
-  private JobClient startChangelogCopy(int parallelism) {
+  private JobClient startChangelogCopy(int parallelism, String options) {
     var job = StreamExecutionEnvironment.getExecutionEnvironment(Configuration.fromMap(settings));
     job.setParallelism(parallelism);
-    var environment = declareSink(job, name, "id INT PRIMARY KEY NOT ENFORCED, total INT", "");
+    var environment = declareSink(job, name, "id INT PRIMARY KEY NOT ENFORCED, total INT", options);
     createChangelogView(
         environment,
         "changes",
@@ -231,13 +231,40 @@ class RestoreTest extends SinkTestBase {
         .orElseThrow();
   }
 
-  /** An expected failure. The shuffle that parallelism 1 lacks changes the committer's ID. */
   @Test
-  void knownIssueChangelogCopyCannotBeRescaledFromOne() throws Exception {
+  void changelogCopyIsRescaledFromAndToOne() throws Exception {
     createTable(name, "--column total:int64");
-    stopJob(startChangelogCopy(1));
-    assertThatThrownBy(() -> stopJob(startChangelogCopy(2)))
+    for (int parallelism : List.of(1, 1, 2, 1)) {
+      stopJob(startChangelogCopy(parallelism, ""));
+    }
+  }
+
+  /** The option gives the operators of release 0.5.0. */
+  @Test
+  void changelogCopyWithoutShuffleIsRestored() throws Exception {
+    createTable(name, "--column total:int64");
+    stopJob(startChangelogCopy(1, ", 'sink.shuffle-serial-input'='false'"));
+    stopJob(startChangelogCopy(1, ""));
+    assertThatThrownBy(() -> stopJob(startChangelogCopy(1, ", 'sink.shuffle-serial-input'='true'")))
         .hasStackTraceContaining("Cannot map checkpoint/savepoint state");
+  }
+
+  /** Only one subtask of the rescaled job writes, which may be a new one. */
+  @ParameterizedTest
+  @CsvSource({"2, 4", "3, 2"})
+  void savepointIsOutdatedByRescaledJob(int oldParallelism, int newParallelism) throws Exception {
+    final Table table = createTable(name, "--column weight:int64");
+    stopJob(startWeightJob("id", "weight", ", 'sink.parallelism'='" + oldParallelism + "'"));
+    final String olderPath = settings.get("execution.state-recovery.path");
+    String options = ", 'sink.parallelism'='" + newParallelism + "'";
+    JobClient job = startWeightJob("id", "weight", options);
+    emitId(job, 1);
+    stopJob(job);
+    assertThat(table.getRow(1)).isPresent();
+    stopJob(startWeightJob("id", "weight", options));
+    settings.put("execution.state-recovery.path", olderPath);
+    assertThatThrownBy(() -> startWeightJob("id", "weight", options).getJobExecutionResult().get())
+        .hasStackTraceContaining("has rows of a later checkpoint");
   }
 
   /** See DeferredSink.createCommitter(). */

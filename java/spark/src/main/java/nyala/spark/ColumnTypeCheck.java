@@ -7,7 +7,10 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.EvalMode;
 import org.apache.spark.sql.catalyst.expressions.ExprId;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.aggregate.Sum;
 import org.apache.spark.sql.catalyst.plans.logical.Aggregate;
 import org.apache.spark.sql.catalyst.plans.logical.Filter;
 import org.apache.spark.sql.catalyst.plans.logical.GlobalLimit;
@@ -68,6 +71,10 @@ final class ColumnTypeCheck extends Rule<LogicalPlan> {
         node.inputSet().iterator().foreach(column -> usedIds.add(column.exprId()));
       }
     }
+    boolean toleratesSumOverflow =
+        ResolvedOptionsCheck.findNodes(plan, Aggregate.class).stream()
+            .flatMap(node -> CollectionConverters.asJava(node.expressions()).stream())
+            .anyMatch(root -> root.exists(ColumnTypeCheck::toleratesOverflow));
     Map<NyalaTable, Set<String>> namesByTable = new HashMap<>();
     for (DataSourceV2Relation relation : findRelations(plan)) {
       NyalaTable table = (NyalaTable) relation.table();
@@ -77,8 +84,13 @@ final class ColumnTypeCheck extends Rule<LogicalPlan> {
           names.add(column.name());
         }
       }
-      table.checkUsedColumns(relation.options(), names);
+      table.checkUsedColumns(
+          relation.options(), new NyalaTable.QueryUsage(names, toleratesSumOverflow));
     }
+  }
+
+  private static boolean toleratesOverflow(Expression expression) {
+    return expression instanceof Sum sum && !sum.evalContext().evalMode().equals(EvalMode.ANSI());
   }
 
   private static List<DataSourceV2Relation> findRelations(LogicalPlan plan) {

@@ -33,13 +33,16 @@ final class NyalaScanBuilder
   private final List<Filter> pushedFilters = new ArrayList<>();
   private final FilterBudget budget = new FilterBudget();
   private final Set<String> operandNames;
+  private final boolean allowsIntegerSum;
   private Condition condition;
   private StructType resultType;
   private boolean isAggregated;
   private String pushedLimit = "none";
 
-  NyalaScanBuilder(StructType rowType, CaseInsensitiveStringMap options, Set<String> usedColumns) {
-    operandNames = new HashSet<>(usedColumns);
+  NyalaScanBuilder(
+      StructType rowType, CaseInsensitiveStringMap options, NyalaTable.QueryUsage usage) {
+    operandNames = new HashSet<>(usage.columnNames());
+    allowsIntegerSum = !usage.toleratesSumOverflow();
     this.rowType = CharVarcharUtils.replaceCharVarcharWithStringInSchema(rowType);
     this.options = options;
     resultType = this.rowType;
@@ -80,7 +83,8 @@ final class NyalaScanBuilder
   public boolean supportCompletePushDown(Aggregation aggregation) {
     return (aggregation.groupByExpressions().length == 0
             || options.getBoolean("pushGroupBy", false))
-        && PushedAggregation.translateAggregation(aggregation, rowType).isPresent();
+        && PushedAggregation.translateAggregation(aggregation, rowType, allowsIntegerSum)
+            .isPresent();
   }
 
   @Override
@@ -88,7 +92,8 @@ final class NyalaScanBuilder
     isAggregated = supportCompletePushDown(aggregation);
     if (isAggregated) {
       PushedAggregation pushed =
-          PushedAggregation.translateAggregation(aggregation, rowType).orElseThrow();
+          PushedAggregation.translateAggregation(aggregation, rowType, allowsIntegerSum)
+              .orElseThrow();
       scanOptions.setGroupColumns(pushed.groupColumns().toArray(String[]::new));
       scanOptions.setAggregates(pushed.aggregates().toArray(Aggregate[]::new));
       resultType = pushed.resultType();

@@ -26,6 +26,14 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
  * is equal only to itself. A catalog table is loaded anew for each query, and is compared by value.
  */
 final class NyalaTable implements SupportsRead, SupportsWrite {
+  /**
+   * What a scan must know of its query, and Spark does not tell it.
+   *
+   * @param columnNames are checked again at the scan's snapshot
+   * @param toleratesSumOverflow whether the query has a sum that does not fail on overflow
+   */
+  record QueryUsage(Set<String> columnNames, boolean toleratesSumOverflow) {}
+
   private final StructType rowType;
   private final CaseInsensitiveStringMap options;
   private final boolean isInCatalog;
@@ -33,9 +41,10 @@ final class NyalaTable implements SupportsRead, SupportsWrite {
   // Of the streaming query that has loaded this object as its sink, or 0.
   private long streamTimestamp;
 
-  // Of the query that the thread is planning. Its scans check them again at their snapshot.
+  // Of the query that the thread is planning.
   @SuppressWarnings("ThreadLocalUsage") // Each table has its own columns.
-  private final ThreadLocal<Set<String>> usedColumns = ThreadLocal.withInitial(Set::of);
+  private final ThreadLocal<QueryUsage> usage =
+      ThreadLocal.withInitial(() -> new QueryUsage(Set.of(), false));
 
   NyalaTable(StructType rowType, CaseInsensitiveStringMap options, boolean isInCatalog) {
     this.rowType = rowType;
@@ -101,14 +110,15 @@ final class NyalaTable implements SupportsRead, SupportsWrite {
 
   @Override
   public ScanBuilder newScanBuilder(CaseInsensitiveStringMap scanOptions) {
-    return new NyalaScanBuilder(rowType, mergeOptions(scanOptions), usedColumns.get());
+    return new NyalaScanBuilder(rowType, mergeOptions(scanOptions), usage.get());
   }
 
-  void checkUsedColumns(CaseInsensitiveStringMap scanOptions, Set<String> names) {
+  void checkUsedColumns(CaseInsensitiveStringMap scanOptions, QueryUsage queryUsage) {
+    Set<String> names = queryUsage.columnNames();
     TableAddress.parseOptions(mergeOptions(scanOptions))
         .checkCurrentTypes(
             Stream.of(rowType.fields()).filter(field -> names.contains(field.name())).toList());
-    usedColumns.set(names);
+    usage.set(queryUsage);
   }
 
   @Override

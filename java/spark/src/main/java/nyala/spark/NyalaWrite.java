@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import nyala.client.Operation;
+import nyala.client.SharedFence;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.connector.write.DataWriterFactory;
@@ -40,29 +41,34 @@ final class NyalaWrite implements Write, BatchWrite, StreamingWrite {
           Operation.UPDATE,
           "delete",
           Operation.DELETE);
+  // The limit of src/tserver/write/attempt_records.h.
+  private static final int MAX_FENCED_RETRY_COUNT = 4096;
 
   private final TableAddress table;
   private final StructType rowType;
   private final Operation operation;
   private final String writerName; // May be null.
+  private final boolean checksRetries;
   private final NyalaTable destination;
   // Spark builds a write before it runs any stage of the query. 0 without a writerName.
   private final long startTimestamp;
   private final boolean hasCastValues;
   private BitSet omittedIndexes;
-  private Runnable endWrite = () -> {};
+  private volatile WriteEndpoint endpoint; // May be null.
 
   private NyalaWrite(
       NyalaTable destination,
       TableAddress table,
       StructType rowType,
       Operation operation,
-      String writerName) {
+      String writerName,
+      boolean checksRetries) {
     this.destination = destination;
     this.table = table;
     this.rowType = rowType;
     this.operation = operation;
     this.writerName = writerName;
+    this.checksRetries = checksRetries;
     startTimestamp = writerName == null ? 0 : table.openTable().readLatestTimestamp(null);
     hasCastValues =
         !destination.hasQueryTypes()
@@ -89,7 +95,8 @@ final class NyalaWrite implements Write, BatchWrite, StreamingWrite {
         TableAddress.parseOptions(options),
         rowType,
         operation,
-        options.get("writerName"));
+        options.get("writerName"),
+        options.getBoolean("checkRetries", true));
   }
 
   /** The fields at {@code indexes} are not written. A batch write needs this call. */
@@ -133,23 +140,28 @@ final class NyalaWrite implements Write, BatchWrite, StreamingWrite {
   }
 
   @Override
+  public void onDataWriterCommit(WriterCommitMessage message) {
+    endpoint.endTask(((RowWriter.Flushed) message).taskIndex());
+  }
+
+  @Override
   public void commit(WriterCommitMessage[] messages) {
-    endWrite.run();
+    endWrite();
   }
 
   @Override
   public void commit(long epochId, WriterCommitMessage[] messages) {
-    endWrite.run();
+    endWrite();
   }
 
   @Override
   public void abort(WriterCommitMessage[] messages) {
-    endWrite.run();
+    endWrite();
   }
 
   @Override
   public void abort(long epochId, WriterCommitMessage[] messages) {
-    endWrite.run();
+    endWrite();
   }
 
   /**
@@ -191,14 +203,25 @@ final class NyalaWrite implements Write, BatchWrite, StreamingWrite {
         rowType,
         fieldIndexes,
         operation,
+        checksRetries,
         createJobToken(jobTimestamp, isUnordered, isSpeculative));
   }
 
   private RowWriter.Factory startWrite(RowWriter.Factory factory) {
-    if (factory.jobToken().sharedTimestamp() != 0) {
-      endWrite = WriteEndpoint.startWrite(factory.jobToken().jobId());
+    if (factory.jobToken().writeId() != 0) {
+      boolean needsRecords = writerName != null && !includesVersionColumn(factory.fieldIndexes());
+      endpoint =
+          WriteEndpoint.startWrite(
+              factory.jobToken().writeId(),
+              needsRecords ? MAX_FENCED_RETRY_COUNT : Integer.MAX_VALUE);
     }
     return factory;
+  }
+
+  private void endWrite() {
+    if (endpoint != null) {
+      endpoint.endWrite();
+    }
   }
 
   private boolean includesVersionColumn(List<Integer> fieldIndexes) {
@@ -213,19 +236,15 @@ final class NyalaWrite implements Write, BatchWrite, StreamingWrite {
    */
   private RowWriter.JobToken createJobToken(
       long jobTimestamp, boolean isUnordered, boolean isSpeculative) {
-    long writeId = UUID.randomUUID().getLeastSignificantBits();
+    long schedulerId = SharedFence.generateId();
+    // Spark does not tell the connector when a continuous query ends.
+    long writeId = CallStack.containsClass(WriteToContinuousDataSourceExec.class) ? 0 : schedulerId;
     if (writerName == null) {
-      // Spark does not tell the connector when a continuous query ends.
-      boolean isShared =
-          isUnordered && !CallStack.containsClass(WriteToContinuousDataSourceExec.class);
-      long sharedTimestamp = isShared ? table.openTable().readLatestTimestamp(null) : 0;
-      return new RowWriter.JobToken(writeId, 0, 0, sharedTimestamp, isSpeculative);
+      long sharedTimestamp =
+          isUnordered && writeId != 0 ? table.openTable().readLatestTimestamp(null) : 0;
+      return new RowWriter.JobToken(writeId, schedulerId, 0, 0, sharedTimestamp, isSpeculative);
     }
-    return new RowWriter.JobToken(
-        UUID.nameUUIDFromBytes(writerName.getBytes(UTF_8)).getLeastSignificantBits(),
-        writeId,
-        jobTimestamp,
-        0,
-        isSpeculative);
+    long jobId = UUID.nameUUIDFromBytes(writerName.getBytes(UTF_8)).getLeastSignificantBits();
+    return new RowWriter.JobToken(writeId, jobId, schedulerId, jobTimestamp, 0, isSpeculative);
   }
 }

@@ -32,7 +32,7 @@ record PushedAggregation(
   private static final int MAX_SUMMED_PRECISION = 28;
 
   static Optional<PushedAggregation> translateAggregation(
-      Aggregation aggregation, StructType rowType) {
+      Aggregation aggregation, StructType rowType, boolean allowsIntegerSum) {
     if (aggregation.aggregateExpressions().length > MAX_AGGREGATE_COUNT
         || aggregation.groupByExpressions().length > MAX_GROUP_COLUMN_COUNT) {
       return Optional.empty();
@@ -61,7 +61,7 @@ record PushedAggregation(
       if (kind == Aggregate.Kind.AVERAGE && field.dataType() instanceof DecimalType) {
         return Optional.empty();
       }
-      if (kind == Aggregate.Kind.SUM && maySumOverflow(field.dataType())) {
+      if (kind == Aggregate.Kind.SUM && maySumOverflow(field.dataType(), allowsIntegerSum)) {
         return Optional.empty();
       }
       String name = "_aggregate_" + aggregates.size();
@@ -109,11 +109,11 @@ record PushedAggregation(
   /**
    * Spark pushes down sum and try_sum alike, although they differ on overflow. Its result type for
    * any narrower column holds the sum of 2^32 values. Beyond that, its cast of an integer sum fails
-   * in the ANSI mode, and otherwise wraps around.
+   * in the ANSI mode, and otherwise wraps around. Neither is the result of try_sum.
    */
-  private static boolean maySumOverflow(DataType type) {
+  private static boolean maySumOverflow(DataType type, boolean allowsIntegerSum) {
     return type.equals(DataTypes.LongType)
-        || (type instanceof IntegralType && !SQLConf.get().ansiEnabled())
+        || (type instanceof IntegralType && !(allowsIntegerSum && SQLConf.get().ansiEnabled()))
         || (type instanceof DecimalType decimal && decimal.precision() > MAX_SUMMED_PRECISION);
   }
 

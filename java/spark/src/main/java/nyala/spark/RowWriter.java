@@ -3,12 +3,12 @@ package nyala.spark;
 import java.io.Serializable;
 import java.time.LocalDate;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import nyala.client.Client;
 import nyala.client.Operation;
 import nyala.client.RowError;
+import nyala.client.SharedFence;
 import nyala.client.Table;
 import nyala.client.TaskAttempt;
 import nyala.client.Writer;
@@ -39,10 +39,11 @@ final class RowWriter implements DataWriter<InternalRow> {
   /**
    * The part of a {@link TaskAttempt} that all tasks of a write share.
    *
-   * @param sharedTimestamp orders the write among those without a name, or is 0. With it, {@code
-   *     jobId} is only that of the fallback, and the write has a {@link WriteEndpoint}.
+   * @param writeId names the write's {@link WriteEndpoint}, or is 0 if it has none
+   * @param sharedTimestamp orders the write in the {@link SharedFence}, or is 0
    */
   record JobToken(
+      long writeId,
       long jobId,
       long schedulerId,
       long startTimestamp,
@@ -67,6 +68,7 @@ final class RowWriter implements DataWriter<InternalRow> {
       StructType rowType,
       List<Integer> fieldIndexes,
       Operation operation,
+      boolean checksRetries,
       JobToken jobToken)
       implements DataWriterFactory, StreamingDataWriterFactory {
     Factory {
@@ -84,18 +86,16 @@ final class RowWriter implements DataWriter<InternalRow> {
     }
   }
 
-  private record Flushed() implements WriterCommitMessage {}
+  record Flushed(long taskIndex) implements WriterCommitMessage {}
 
   private final Factory factory;
   private final TaskAttempt attempt;
   private final StructField[] fields;
   private final List<UnaryOperator<Object>> converters;
+  private final RetryCheck retryCheck; // May be null.
   private Client client;
   private Table table;
   private Writer writer;
-  private Client fallbackClient;
-  private Table fallbackTable;
-  private Writer fallbackWriter;
 
   private RowWriter(Factory factory, int partitionId) {
     this.factory = factory;
@@ -105,6 +105,15 @@ final class RowWriter implements DataWriter<InternalRow> {
             .map(index -> factory.rowType().fields()[index])
             .toArray(StructField[]::new);
     converters = Stream.of(fields).map(RowWriter::createConverter).toList();
+    long writeId = factory.jobToken().writeId();
+    TaskContext task = TaskContext.get();
+    boolean isRetry = task.attemptNumber() > 0 || task.stageAttemptNumber() > 0;
+    long[] earlierHashes =
+        writeId != 0 && isRetry ? WriteEndpoint.confirmAttempt(writeId, attempt) : new long[0];
+    retryCheck =
+        writeId != 0 && factory.checksRetries()
+            ? new RetryCheck(writeId, attempt, factory.target().keyIndexes(), earlierHashes)
+            : null;
   }
 
   @Override
@@ -120,18 +129,21 @@ final class RowWriter implements DataWriter<InternalRow> {
       }
     }
     writer.writeRow(factory.operation(), factory.target().columns(), values);
+    if (retryCheck != null) {
+      retryCheck.addRow(values);
+    }
   }
 
   @Override
   public WriterCommitMessage commit() {
+    if (retryCheck != null) {
+      retryCheck.checkEarlierKeys(factory.table().name());
+    }
     if (writer != null) {
       writer.close();
       factory.target().checkIds(table, factory.table().name());
     }
-    if (fallbackWriter != null) {
-      factory.target().checkIds(fallbackTable, factory.table().name());
-    }
-    return new Flushed();
+    return new Flushed(attempt.taskIndex());
   }
 
   @Override
@@ -144,54 +156,31 @@ final class RowWriter implements DataWriter<InternalRow> {
     if (client != null) {
       client.close();
     }
-    if (fallbackClient != null) {
-      fallbackClient.close();
-    }
   }
 
   private void openWriter() {
-    long sharedTimestamp = factory.jobToken().sharedTimestamp();
-    // Once this attempt has fenced an earlier one, that must not continue with the fallback.
-    if (sharedTimestamp != 0
-        && attempt.attemptNumber() > 0
-        && !WriteEndpoint.confirmAttempt(attempt)) {
-      throw new IllegalStateException(
-          "attempt %d of task %d is superseded, or its write has ended"
-              .formatted(attempt.attemptNumber(), attempt.taskIndex()));
-    }
     client = Client.connect(factory.table().clientOptions());
-    client.setTaskAttempt(
-        sharedTimestamp == 0
-            ? attempt
-            : new TaskAttempt(
-                TaskAttempt.SHARED_JOB_ID,
-                attempt.jobId(),
-                sharedTimestamp,
-                attempt.taskIndex(),
-                attempt.attemptNumber()));
-    table = openTarget(client);
+    table = client.openTable(factory.table().name());
+    factory.target().checkIds(table, factory.table().name());
     writer = table.createWriter(this::isReplayError);
-    if (sharedTimestamp != 0) {
-      writer.setFallback(this::openFallbackWriter);
+    if (retryCheck != null) {
+      writer.setSendListener(retryCheck::reportSample);
     }
-  }
-
-  private Optional<Writer> openFallbackWriter() {
-    if (fallbackClient == null) {
-      fallbackClient = Client.connect(factory.table().clientOptions());
-      fallbackClient.setTaskAttempt(attempt);
+    JobToken token = factory.jobToken();
+    if (token.sharedTimestamp() == 0) {
+      client.setTaskAttempt(attempt);
+      return;
     }
-    if (fallbackWriter == null) {
-      fallbackTable = openTarget(fallbackClient);
-      fallbackWriter = fallbackTable.createWriter(this::isReplayError);
+    Runnable confirmAttempt = () -> WriteEndpoint.confirmAttempt(token.writeId(), attempt);
+    long schedulerId = token.writeId();
+    long startTimestamp = token.sharedTimestamp();
+    if (attempt.attemptNumber() > 0) {
+      // The driver has confirmed no earlier attempt since the constructor announced this one.
+      schedulerId = SharedFence.generateId();
+      startTimestamp = table.readLatestTimestamp(null);
+      confirmAttempt.run();
     }
-    return WriteEndpoint.confirmAttempt(attempt) ? Optional.of(fallbackWriter) : Optional.empty();
-  }
-
-  private Table openTarget(Client targetClient) {
-    Table target = targetClient.openTable(factory.table().name());
-    factory.target().checkIds(target, factory.table().name());
-    return target;
+    SharedFence.fenceWriter(client, table, writer, schedulerId, startTimestamp, confirmAttempt);
   }
 
   private boolean isReplayError(RowError error) {

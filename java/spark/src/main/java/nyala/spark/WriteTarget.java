@@ -12,15 +12,19 @@ import nyala.client.Table;
  * The table and the columns that the names of a write had when its tasks were created.
  *
  * @param columns has the stored name of each written field
+ * @param keyIndexes are those of the primary key in {@code columns}
  */
-record WriteTarget(long tableId, List<String> columns, Map<String, Long> columnIds)
+record WriteTarget(
+    long tableId, List<String> columns, Map<String, Long> columnIds, List<Integer> keyIndexes)
     implements Serializable {
   static WriteTarget resolveNames(Table table, List<String> fieldNames) {
     Map<String, Long> columnIds = new HashMap<>(table.getColumnIds());
     List<String> columns =
         fieldNames.stream().map(name -> resolveName(name, columnIds.keySet())).toList();
     columnIds.keySet().retainAll(columns);
-    return new WriteTarget(table.getId(), columns, columnIds);
+    List<Integer> keyIndexes =
+        table.getPrimaryKey().stream().map(columns::indexOf).filter(index -> index >= 0).toList();
+    return new WriteTarget(table.getId(), columns, columnIds, keyIndexes);
   }
 
   /** Fails if {@code table}, or one of the columns in its latest known version, is another one. */

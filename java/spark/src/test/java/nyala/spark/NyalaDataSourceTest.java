@@ -22,6 +22,7 @@ import java.util.stream.LongStream;
 import nyala.client.Client;
 import nyala.client.NyalaException;
 import nyala.client.Operation;
+import nyala.client.SharedFence;
 import nyala.client.Table;
 import nyala.client.TableAlteration;
 import nyala.client.TaskAttempt;
@@ -32,6 +33,7 @@ import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.function.FlatMapFunction;
 import org.apache.spark.api.java.function.ForeachPartitionFunction;
 import org.apache.spark.api.java.function.MapFunction;
 import org.apache.spark.sql.AnalysisException;
@@ -128,6 +130,11 @@ class NyalaDataSourceTest {
 
   private static Map<String, String> getOptions(String table) {
     return Map.of("masters", CLUSTER.getMasters(), "table", table);
+  }
+
+  /** With the check of retries, the driver would refuse a late write before a tablet does. */
+  private static Map<String, String> getFencingOptions(String table) {
+    return Map.of("masters", CLUSTER.getMasters(), "table", table, "checkRetries", "false");
   }
 
   private static DataFrameReader prepareRead(String table) {
@@ -769,7 +776,7 @@ class NyalaDataSourceTest {
   void retriedTaskFencesItsFirstAttempt() {
     final Table table = createView("fenced", "--column amount:int64");
     StructType rowType = spark.table("fenced").schema();
-    NyalaWrite write = buildWrite(rowType, getOptions("fenced"));
+    NyalaWrite write = buildWrite(rowType, getFencingOptions("fenced"));
     DataWriterFactory factory = write.createBatchWriterFactory(() -> 1);
     ForeachPartitionFunction<Long> runTask =
         ids -> {
@@ -810,7 +817,7 @@ class NyalaDataSourceTest {
 
   /** Returns a write without a name whose task has an unsent row with the ID 1. */
   private NyalaWrite startUnnamedWrite(String name) {
-    NyalaWrite write = buildWrite(spark.table(name).schema(), getOptions(name));
+    NyalaWrite write = buildWrite(spark.table(name).schema(), getFencingOptions(name));
     DataWriterFactory factory = write.createBatchWriterFactory(() -> 1);
     ForeachPartitionFunction<Long> bufferRow =
         ids -> {
@@ -857,28 +864,79 @@ class NyalaDataSourceTest {
         .isEqualTo(1000);
   }
 
-  /** An expected failure: rows that the driver has confirmed are sent without a shared token. */
   @Test
-  void knownIssueJobThatOutlivedAnotherOneOverwritesThirdJob() {
+  void jobThatOutlivedAnotherOneDoesNotOverwriteThirdJob() {
     final Table table = createView("outlived", "--column amount:int64");
-    List<String> columns = List.of("id", "amount");
-    try (Client sharedClient = Client.connect(CLUSTER.getMasters());
-        Client fallbackClient = Client.connect(CLUSTER.getMasters())) {
-      sharedClient.setTaskAttempt(
-          new TaskAttempt(TaskAttempt.SHARED_JOB_ID, 5, table.readLatestTimestamp(null), 0, 0));
-      fallbackClient.setTaskAttempt(new TaskAttempt(5, 0, 0, 0, 0));
-      Writer writer = sharedClient.openTable("outlived").createWriter();
-      writer.setFallback(
+    try (Client taskClient = Client.connect(CLUSTER.getMasters())) {
+      Table taskTable = taskClient.openTable("outlived");
+      Writer writer = taskTable.createWriter();
+      AtomicInteger confirmationCount = new AtomicInteger();
+      Runnable confirmAttempt =
           () -> {
+            if (confirmationCount.getAndIncrement() > 0) {
+              throw new IllegalStateException("the job has failed");
+            }
             // The task is paused after the driver's confirmation. Its job fails meanwhile.
             spark.sql("INSERT INTO outlived VALUES (1, 8)");
-            return Optional.of(fallbackClient.openTable("outlived").createWriter());
-          });
+          };
+      SharedFence.fenceWriter(
+          taskClient, taskTable, writer, 5, table.readLatestTimestamp(null), confirmAttempt);
       spark.sql("INSERT INTO outlived VALUES (1, 7)");
-      writer.writeRow(Operation.UPSERT, columns, 1, -1);
-      writer.flush();
+      writer.writeRow(Operation.UPSERT, List.of("id", "amount"), 1, -1);
+      assertThatThrownBy(writer::flush).hasMessage("the job has failed");
     }
-    assertThat(table.getRow(1).orElseThrow()).containsEntry("amount", -1L); // Not 8.
+    assertThat(table.getRow(1).orElseThrow()).containsEntry("amount", 8L);
+  }
+
+  /** The first attempt fails once some of its rows are sent. The retry reverses their order. */
+  @ParameterizedTest
+  @CsvSource({"0, true, true", "1000000, true, false", "1000000, false, true", "-1, true, false"})
+  void retryThatLacksKeysOfAnEarlierAttemptFailsTheJob(
+      long retryOffset, boolean checksRetries, boolean succeeds) {
+    String name = "unrepeatable_" + (retryOffset + 1) + checksRetries;
+    createTable(name, "");
+    long rowCount = 100_000;
+    FlatMapFunction<Long, Long> generateIds =
+        unused -> {
+          if (TaskContext.get().attemptNumber() > 0) {
+            return LongStream.range(0, retryOffset < 0 ? 0 : rowCount)
+                .map(index -> retryOffset + rowCount - 1 - index)
+                .iterator();
+          }
+          return LongStream.rangeClosed(0, rowCount)
+              .map(
+                  id -> {
+                    if (id == rowCount) {
+                      throw new IllegalStateException("injected failure");
+                    }
+                    return id;
+                  })
+              .iterator();
+        };
+    var write =
+        prepareWrite(
+            spark.range(0, 1, 1, 1).flatMap(generateIds, Encoders.LONG()).toDF("id"), name);
+    if (!checksRetries) {
+      write.option("checkRetries", false);
+    }
+    if (succeeds) {
+      write.save();
+      assertThat(prepareRead(name).load().where("id >= " + retryOffset).count())
+          .isEqualTo(rowCount);
+    } else {
+      assertThatThrownBy(write::save).hasStackTraceContaining("may have rows of both");
+    }
+  }
+
+  @Test
+  void writeWithNameRefusesMoreRetriedTasksThanTabletsFence() {
+    final WriteEndpoint endpoint = WriteEndpoint.startWrite(77, /* maxRetriedTaskCount= */ 1);
+    WriteEndpoint.confirmAttempt(77, new TaskAttempt(7, 0, 0, 0, 1));
+    WriteEndpoint.confirmAttempt(77, new TaskAttempt(7, 0, 0, 0, 2));
+    WriteEndpoint.confirmAttempt(77, new TaskAttempt(7, 0, 0, 1, 0));
+    assertThatThrownBy(() -> WriteEndpoint.confirmAttempt(77, new TaskAttempt(7, 0, 0, 1, 1)))
+        .hasMessageContaining("at most 1 retried tasks");
+    endpoint.endWrite();
   }
 
   private static NyalaWrite buildWrite(StructType rowType, Map<String, String> options) {
@@ -1071,7 +1129,7 @@ class NyalaDataSourceTest {
         new NyalaScanBuilder(
             spark.table("stored").schema(),
             new CaseInsensitiveStringMap(getOptions("stored")),
-            Set.of());
+            new NyalaTable.QueryUsage(Set.of(), false));
     assertThat(builder.pushFilters(new Filter[] {list, tree, list, tree}).length).isEqualTo(2);
     NyalaScan scan = (NyalaScan) builder.build();
     scan.shareSnapshot();
@@ -1094,6 +1152,15 @@ class NyalaDataSourceTest {
     spark.conf().set("spark.sql.ansi.enabled", false);
     assertThat(compareWithSpark("SELECT try_sum(tiny) FROM $table"))
         .contains("PushedAggregation: false");
+  }
+
+  /** Spark's cast of the servers' sum would fail beyond 2^32 rows, instead of giving null. */
+  @Test
+  void trySumOfNarrowIntegerIsNotPushedDown() {
+    assertThat(compareWithSpark("SELECT try_sum(tiny) FROM $table"))
+        .contains("PushedAggregation: false");
+    assertThat(compareWithSpark("SELECT sum(tiny) FROM $table"))
+        .contains("PushedAggregation: true");
   }
 
   @Test

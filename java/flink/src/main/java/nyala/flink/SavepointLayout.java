@@ -1,0 +1,56 @@
+package nyala.flink;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.Optional;
+import org.apache.flink.configuration.StateRecoveryOptions;
+import org.apache.flink.runtime.checkpoint.Checkpoints;
+import org.apache.flink.runtime.state.filesystem.AbstractFsCheckpointStorageAccess;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+
+/**
+ * Decides whether the sink of an updating query shuffles an input with parallelism 1.
+ *
+ * <p>Flink derives the IDs of operators from their chaining, so a job can be rescaled only if it
+ * has the shuffle at every parallelism. Release 0.5.0 omits it there, and so must a job that
+ * descends from one of its savepoints. The name of a sink with that shuffle has a suffix, which
+ * tells them apart.
+ */
+final class SavepointLayout {
+  static final String SHUFFLED_NAME_SUFFIX = " (shuffled)";
+
+  private SavepointLayout() {}
+
+  /** Whether {@code job} restores a sink named {@code sinkName} without the shuffle. */
+  static boolean restoresUnshuffledSink(StreamExecutionEnvironment job, String sinkName) {
+    Optional<String> path = job.getConfiguration().getOptional(StateRecoveryOptions.SAVEPOINT_PATH);
+    if (path.isEmpty()) {
+      return false;
+    }
+    String committerName = removeNodeId(sinkName + ": Committer");
+    try {
+      var location = AbstractFsCheckpointStorageAccess.resolveCheckpointPointer(path.get());
+      try (var input = new DataInputStream(location.getMetadataHandle().openInputStream())) {
+        return Checkpoints.loadCheckpointMetadata(
+                input, SavepointLayout.class.getClassLoader(), location.getExternalPointer())
+            .getOperatorStates()
+            .stream()
+            .filter(state -> state.getParallelism() == 1)
+            .flatMap(state -> state.getOperatorName().stream())
+            .anyMatch(name -> removeNodeId(name).equals(committerName));
+      }
+    } catch (IOException error) {
+      throw new IllegalStateException(
+          "the process that submits the job cannot read the savepoint "
+              + path.get()
+              + "; give it access, or set 'sink.shuffle-serial-input' to 'false' if the job was"
+              + " started with release 0.5.0 and parallelism 1, and otherwise to 'true'",
+          error);
+    }
+  }
+
+  /** The planner numbers its nodes across all statements of a process. */
+  private static String removeNodeId(String operatorName) {
+    return operatorName.replaceAll("\\[\\d+]", "");
+  }
+}

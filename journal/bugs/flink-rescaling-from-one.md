@@ -1,0 +1,14 @@
+# A Flink sink could not be rescaled from or to parallelism 1
+
+**Found by.** An independent model tester, with `flink_rescaling_from_one_refused`.
+
+**Cause.** The sink of an updating query omitted its shuffle at parallelism 1, and Flink derives operator IDs from the chaining.
+
+**Fix.** It always shuffles. That alone would refuse the savepoints of 0.5.0 at Flink's default parallelism, so `SavepointLayout` reads the savepoint's
+metadata, and omits the shuffle if that sink had none. The new graph's sink has a suffix in its name, which the metadata stores.
+
+**Rejected.** A fixed UID does not help, since the ID of the operator before the sink changes too.
+
+**Cost.** A job with parallelism 1 serializes its rows once more. One that descends from such a savepoint of 0.5.0 still cannot be rescaled.
+
+**Tests.** `RestoreTest.changelogCopyIsRescaledFromAndToOne` and `changelogCopyWithoutShuffleIsRestored`.
