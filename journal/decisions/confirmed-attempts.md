@@ -27,6 +27,9 @@ The field is not logged, so no format changes.
 A server of 0.5.0 ignores the field. Its refusal lacks a clause, and the task then becomes a new scheduler. That is safe, and the latest task always
 progresses, but concurrent tasks refuse each other until the servers are upgraded.
 
+A run against those servers hung, for another reason: an undeferred Flink sink sent refused rows again only at its next record or checkpoint. That had
+been so since the shared fence, and retries now made it common. Its timer repeats while writes are pending (`refusedRowIsSentAgainWhileTheInputIsIdle`).
+
 ## Cost and gain
 
 - Each retry, and each new job, makes every running task of the table resend its pending rows once. That needs all tablets, for the timestamp.

@@ -128,6 +128,11 @@ public final class Writer implements AutoCloseable {
     startBufferedWrite();
   }
 
+  /** Whether a later call has yet to report, or to send again, rows that have left the buffer. */
+  public boolean hasPendingWrites() {
+    return !pendingWrites.isEmpty();
+  }
+
   /** Waits until all earlier rows are durable. Throws the first failure, after waiting for all. */
   public void flush() {
     startBufferedWrite();

@@ -13,6 +13,7 @@ import org.apache.flink.types.RowKind;
 final class NyalaSinkWriter<T>
     implements CommittingSinkWriter<T, byte[]>, StatefulSinkWriter<T, WriterState> {
   private static final long MAX_CHANGE_BUFFER_BYTES = 8 << 20;
+  private static final long MIN_POLL_INTERVAL_MILLIS = 5;
 
   private final NyalaSink<T> sink;
   private final TableConnection connection;
@@ -50,9 +51,7 @@ final class NyalaSinkWriter<T>
       connection.writeRow(isDelete ? Operation.DELETE : Operation.UPSERT, layout.columns(), row);
     }
     if (!isTimerPending) {
-      isTimerPending = true;
-      long deadline = timers.getCurrentProcessingTime() + sink.maxBufferDelay.toMillis();
-      var unused = timers.registerTimer(deadline, time -> handleTimer());
+      startTimer(sink.maxBufferDelay.toMillis());
     }
   }
 
@@ -89,6 +88,12 @@ final class NyalaSinkWriter<T>
     }
   }
 
+  private void startTimer(long delayMillis) {
+    isTimerPending = true;
+    long deadline = timers.getCurrentProcessingTime() + delayMillis;
+    var unused = timers.registerTimer(deadline, time -> handleTimer());
+  }
+
   /**
    * The writer throws a failure once. From a timer, that cancels the task only asynchronously, so a
    * checkpoint could follow without the failed rows.
@@ -102,6 +107,10 @@ final class NyalaSinkWriter<T>
     } catch (RuntimeException error) {
       timerFailure = error;
       throw error;
+    }
+    // A tablet may refuse the rows, which only another call sends again.
+    if (connection.hasPendingWrites()) {
+      startTimer(Math.max(sink.maxBufferDelay.toMillis(), MIN_POLL_INTERVAL_MILLIS));
     }
   }
 

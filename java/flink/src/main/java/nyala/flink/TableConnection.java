@@ -134,6 +134,10 @@ final class TableConnection implements AutoCloseable {
     callWriter(writer::sendBufferedRows);
   }
 
+  boolean hasPendingWrites() {
+    return writer.hasPendingWrites();
+  }
+
   void flushRows() {
     callWriter(writer::flush);
   }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import nyala.client.ClientOptions;
 import nyala.client.Table;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 /** How the writes of jobs without a writer name, and of their execution graphs, are ordered. */
 class JobOrderTest extends SinkTestBase {
   private static final int KEY_COUNT = 100;
+  private static final AtomicLong NEXT_CHANGE = new AtomicLong();
   private static final AtomicReference<WriterInitContext> CONTEXT = new AtomicReference<>();
   private static final AtomicReference<NyalaSinkWriter<Long>> WRITER = new AtomicReference<>();
 
@@ -149,6 +151,23 @@ class JobOrderTest extends SinkTestBase {
     for (int id = 0; id < KEY_COUNT; id++) {
       assertThat(readEvent(id)).as("row %d", id).isEqualTo(id == 7 ? null : "5");
     }
+  }
+
+  /** The job has no checkpoints, and no other record follows. */
+  @Test
+  void refusedRowIsSentAgainWhileTheInputIsIdle() throws Exception {
+    NEXT_CHANGE.set(102);
+    var job = createSerialJob();
+    createUnboundedIndexes(job)
+        .map(index -> NEXT_CHANGE.getAndSet(0))
+        .filter(change -> change != 0)
+        .sinkTo(createSink().setMaxBufferDelay(Duration.ZERO));
+    JobClient client = job.executeAsync();
+    waitWhileRunning(client, () -> readEvent(2) != null);
+    runLaterJob();
+    NEXT_CHANGE.set(201);
+    waitWhileRunning(client, () -> "2".equals(readEvent(1)));
+    cancelJob(client);
   }
 
   /** The missing rows' deletes are evaluated, though no row of their write is applied. */
