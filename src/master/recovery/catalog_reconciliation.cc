@@ -106,11 +106,10 @@ class Reconciler {
     }
     if (!unconfirmed_losses_.empty()) {
       return absl::FailedPreconditionError(absl::StrCat(
-          "some tables lack tablets that were created after the copy. Those were on lost servers, "
-          "or "
-          "are on a tablet server that no other server knows. Start every server that has its "
-          "disk, "
-          "or add each of these names to --lost, which replaces those tablets by empty ones:\n  ",
+          "some tables lack tablets that were created or moved after the copy. Those were on lost "
+          "servers, or are on a tablet server that no other server knows. Start every server that "
+          "has its disk, or add each of these names to --lost, which replaces those tablets by "
+          "empty ones. If their range was dropped after the copy, then drop it again:\n  ",
           absl::StrJoin(unconfirmed_losses_, "\n  ")));
     }
     snapshot.set_next_table_id(ComputeUnusedNumber(snapshot.next_table_id()));
@@ -192,7 +191,7 @@ class Reconciler {
         CollectEvidence(copy_, table, TabletId(first_uncertain_tablet_id_), reported, inventory_);
     NYALA_ASSIGN_OR_RETURN(const bool has_new_schema, AdoptSchema(reported, evidence, info));
 
-    const RangeMap ranges = SelectRanges(evidence, lost_server_count_ > 0);
+    const RangeMap ranges = SelectRanges(evidence, {lost_server_count_, info.replication_factor()});
     const size_t kept_count = std::ranges::count_if(ranges, [](const auto& range) {
       return std::ranges::all_of(range.second, [](const TabletEvidence* tablet) {
         return tablet == nullptr || tablet->is_listed;
@@ -225,7 +224,7 @@ class Reconciler {
     if (info.version() == 1) info.set_min_scan_timestamp(info.timestamp());
     info.set_version(ComputeUnusedNumber(info.version()));
     info.set_timestamp(timestamp_);
-    NYALA_ASSIGN_OR_RETURN(const bool has_empty_tablets, AddRanges(ranges, output));
+    NYALA_ASSIGN_OR_RETURN(const bool has_empty_tablets, AddRanges(ranges, evidence, output));
     if (has_new_schema || has_new_ranges || has_empty_tablets) {
       // An earlier snapshot could give other rows now.
       info.set_min_scan_timestamp(timestamp_);
@@ -288,13 +287,18 @@ class Reconciler {
   }
 
   // Returns whether an empty tablet replaces a lost one.
-  absl::StatusOr<bool> AddRanges(const RangeMap& ranges, proto::CatalogSnapshot::Table& output) {
+  absl::StatusOr<bool> AddRanges(const RangeMap& ranges, const EvidenceMap& evidence,
+                                 proto::CatalogSnapshot::Table& output) {
     proto::TableInfo& info = *output.mutable_info();
     if (info.replication_factor() == 0) {
       info.set_replication_factor(InferReplicationFactor(
           ranges, live_server_ids_.size() + inventory_.lost_server_ids.size()));
     }
     info.clear_ranges();
+    std::set<RangeBounds> moved_ranges;  // With a tablet that has left its known servers.
+    for (const auto& [id, tablet] : evidence) {
+      if (tablet.is_listed && tablet.state == State::kDeleted) moved_ranges.insert(tablet.bounds);
+    }
     const size_t previous_tablet_count = tablets_.size();
     const size_t previous_empty_count = result_.empty_tablets.size();
     for (const auto& [bounds, tablets] : ranges) {
@@ -306,7 +310,8 @@ class Reconciler {
         if (tablets[bucket] != nullptr) {
           NYALA_RETURN_IF_ERROR(AddPartition(*tablets[bucket], output));
         } else {
-          NYALA_RETURN_IF_ERROR(AddEmptyTablet(info, bucket, IsRangeNewAndInUse(tablets)));
+          NYALA_RETURN_IF_ERROR(AddEmptyTablet(
+              info, bucket, IsRangeNewAndInUse(tablets) || moved_ranges.contains(bounds)));
           output.add_tablet_ids(result_.empty_tablets.back().id.value());
         }
       }

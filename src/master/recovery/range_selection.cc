@@ -50,19 +50,22 @@ void RemoveGeneration(const TabletEvidence& ended, Tablets& tablets) {
   });
 }
 
-void RemoveDroppedTablets(Tablets& tablets) {
+void RemoveDroppedTablets(Tablets& tablets, const LostServers& lost_servers) {
   for (const TabletEvidence* tablet : Tablets(tablets.rbegin(), tablets.rend())) {
     if (tablet->sealed_id) RemoveGeneration(*tablet, tablets);
   }
   // Deletion starts when all buckets are sealed. So beside an unsealed replica, a tablet that seems
   // deleted has moved to lost servers. Otherwise the lost tablets were dropped with it.
-  const auto has_listed_tablet = [&](State state) {
-    return std::ranges::any_of(
+  // If too few servers are lost for that, the unsealed replicas have missed the drop. A single
+  // replica may also be absent because of damage, so the deleted tablets must outnumber them.
+  const auto count_listed_tablets = [&](State state) {
+    return std::ranges::count_if(
         tablets, [&](const auto* tablet) { return tablet->is_listed && tablet->state == state; });
   };
-  const bool is_listed_range_dropped = has_listed_tablet(State::kDeleted) &&
-                                       !has_listed_tablet(State::kMinority) &&
-                                       !has_listed_tablet(State::kMajority);
+  const auto minority_count = count_listed_tablets(State::kMinority);
+  const bool is_listed_range_dropped = count_listed_tablets(State::kDeleted) > minority_count &&
+                                       count_listed_tablets(State::kMajority) == 0 &&
+                                       (minority_count == 0 || !lost_servers.CanHoldTablet());
   std::erase_if(tablets, [&](const TabletEvidence* tablet) {
     return tablet->state == State::kDeleted || (tablet->is_listed && is_listed_range_dropped);
   });
@@ -81,8 +84,8 @@ void RemoveOtherGenerations(const TabletEvidence& visible, Tablets& tablets) {
 }
 
 // All of `tablets` have the same bounds and bucket count.
-std::optional<Candidate> AssembleRange(Tablets tablets, bool has_lost_servers) {
-  RemoveDroppedTablets(tablets);
+std::optional<Candidate> AssembleRange(Tablets tablets, const LostServers& lost_servers) {
+  RemoveDroppedTablets(tablets, lost_servers);
   if (tablets.empty()) return std::nullopt;
   const TabletEvidence& best = *std::ranges::max(tablets, {}, RankTablet);
   if (best.WasVisible()) RemoveOtherGenerations(best, tablets);
@@ -96,8 +99,8 @@ std::optional<Candidate> AssembleRange(Tablets tablets, bool has_lost_servers) {
     const TabletEvidence*& selected = candidate.tablets[tablet->bucket];
     if (selected == nullptr || rank_in_bucket(tablet) > rank_in_bucket(selected)) selected = tablet;
   }
-  if (std::ranges::count(candidate.tablets, nullptr) != 0 && !has_lost_servers && !best.is_listed &&
-      !IsRangeNewAndInUse(candidate.tablets)) {
+  if (std::ranges::count(candidate.tablets, nullptr) != 0 && lost_servers.count == 0 &&
+      !best.is_listed && !IsRangeNewAndInUse(candidate.tablets)) {
     return std::nullopt;
   }
   for (const TabletEvidence*& tablet : candidate.tablets) {
@@ -114,14 +117,14 @@ bool IsRangeNewAndInUse(const Tablets& tablets) {
   });
 }
 
-RangeMap SelectRanges(const EvidenceMap& tablets, bool has_lost_servers) {
+RangeMap SelectRanges(const EvidenceMap& tablets, const LostServers& lost_servers) {
   std::map<std::pair<RangeBounds, uint32_t>, Tablets> groups;
   for (const auto& [id, tablet] : tablets) {
     groups[{tablet.bounds, tablet.bucket_count}].push_back(&tablet);
   }
   std::vector<Candidate> candidates;
   for (auto& [key, group] : groups) {
-    if (auto candidate = AssembleRange(std::move(group), has_lost_servers)) {
+    if (auto candidate = AssembleRange(std::move(group), lost_servers)) {
       candidates.push_back(*std::move(candidate));
     }
   }

@@ -14,10 +14,17 @@ using RangeMap = std::map<RangeBounds, std::vector<const TabletEvidence*>>;
 // Whether TabletEvidence::IsNewAndInUse() holds for any of `tablets`, which may include nulls.
 bool IsRangeNewAndInUse(const std::vector<const TabletEvidence*>& tablets);
 
+struct LostServers {
+  bool CanHoldTablet() const { return count >= replication_factor; }
+
+  size_t count = 0;
+  uint32_t replication_factor = 0;  // Of the table. Zero if it is unknown.
+};
+
 // Returns the ranges that were not dropped. Of overlapping ones, it takes the last that was
-// visible, and otherwise the first. Unless `has_lost_servers`, an unlisted range that lacks a
+// visible, and otherwise the first. Without `lost_servers`, an unlisted range that lacks a
 // bucket and is not in use is the remainder of an unfinished creation or drop. The result points
 // into `tablets`.
-RangeMap SelectRanges(const EvidenceMap& tablets, bool has_lost_servers);
+RangeMap SelectRanges(const EvidenceMap& tablets, const LostServers& lost_servers);
 
 }  // namespace nyala::master

@@ -24,6 +24,11 @@ absl::Status SurvivorSurveyor::ResolveAddresses(const proto::RecoverTabletsReque
   if (context_.view.HasUnknownServer() || repair_planner_.HasBacklog()) {
     return absl::UnavailableError("the master has not assessed all tablets yet");
   }
+  for (const auto& [server_id, server] : context_.view.servers()) {
+    if (!server.IsLive() || !server.info.is_reading_quarantine()) continue;
+    return absl::UnavailableError(
+        absl::StrFormat("%s is still reading its quarantined logs", server.address));
+  }
   survey.is_dry_run = request.is_dry_run();
   survey.lost_ids = context_.catalog.lost_server_ids();
   for (const std::string& address : request.lost_addresses()) {
@@ -35,7 +40,7 @@ absl::Status SurvivorSurveyor::ResolveAddresses(const proto::RecoverTabletsReque
     for (const auto& [server_id, server] : context_.view.servers()) {
       if (server.address == address && server.state == ServerState::kLost &&
           context_.view.IsServerListed(server)) {
-        successor_id = FindSuccessor(server_id);
+        successor_id = FindServerAtAddress(server_id);
       }
     }
     for (const auto& [server_id, server] : context_.view.servers()) {
@@ -161,15 +166,30 @@ void SurvivorSurveyor::SurveyServer(const RoundRef& round, ServerId server_id) {
       }));
 }
 
-ServerId SurvivorSurveyor::FindSuccessor(ServerId lost_id) const {
-  const ServerView* server =
-      context_.view.FindServerByAddress(context_.GetTabletServerAddress(lost_id).address());
+bool SurvivorSurveyor::MayAnswer(const ServerView& server) const {
   // With a short repair delay, a server is dead before it has restarted.
   constexpr Duration kMinSilence = 10s;
-  const bool may_answer = server != nullptr &&
-                          (server->state != ServerState::kDead ||
-                           context_.view.running_time() - server->silence_start_time < kMinSilence);
-  return may_answer && server->id != lost_id ? server->id : ServerId();
+  return server.state != ServerState::kDead ||
+         context_.view.running_time() - server.silence_start_time < kMinSilence;
+}
+
+ServerId SurvivorSurveyor::FindServerAtAddress(ServerId lost_id) const {
+  const ServerView* server =
+      context_.view.FindServerByAddress(context_.GetTabletServerAddress(lost_id).address());
+  return server != nullptr && server->id != lost_id && MayAnswer(*server) ? server->id : ServerId();
+}
+
+ServerId SurvivorSurveyor::FindSuccessor(ServerId lost_id) const {
+  const ServerId id_at_address = FindServerAtAddress(lost_id);
+  ServerId holder_id;
+  for (const auto& [server_id, server] : context_.view.servers()) {
+    if (std::ranges::count(server.info.quarantined_server_ids(), lost_id.value()) > 0 &&
+        server.state != ServerState::kLost && MayAnswer(server) &&
+        (!holder_id || server_id == id_at_address)) {
+      holder_id = server_id;
+    }
+  }
+  return holder_id ? holder_id : id_at_address;
 }
 
 void SurvivorSurveyor::InspectQuarantine(const RoundRef& round, ServerId server_id,

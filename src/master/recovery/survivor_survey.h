@@ -30,7 +30,7 @@ struct SurvivorSurvey {
   std::vector<TabletId> splitting_ids;          // Those of `table_names` that had a reserved split.
   std::map<TabletId, TabletId> parent_ids;      // By child, of the published splits.
   std::map<ServerId, std::map<TabletId, proto::ReplicaStatus>> surveyed_replicas;
-  // The most recent one on each server that has replaced a lost member at its address.
+  // The most recent one on the successor of each lost member.
   std::map<ServerId, std::map<TabletId, QuarantinedCandidate>> quarantined_replicas;
   absl::btree_set<ServerId> entry_source_ids;  // Those that may have quarantined or damaged logs.
   std::map<ServerId, BootId> damaged_log_boot_ids;  // From before the survey of each such server.
@@ -94,7 +94,10 @@ class SurvivorSurveyor {
   void SurveyServer(const RoundRef& round, ServerId server_id);
   void InspectQuarantine(const RoundRef& round, ServerId server_id,
                          const proto::InspectQuarantineRequest& request);
+  bool MayAnswer(const ServerView& server) const;
   // The server that now has the address of `lost_id`. Zero if there is none, or if it is dead.
+  ServerId FindServerAtAddress(ServerId lost_id) const;
+  // The server that reports quarantined data of `lost_id`, and otherwise the one at its address.
   ServerId FindSuccessor(ServerId lost_id) const;
   // Fails unless every server that may have a replica has answered.
   absl::StatusOr<std::vector<RecoveryCandidate>> ListCandidates(const SurvivorSurvey& survey,

@@ -11,7 +11,7 @@ namespace {
 using State = TabletEvidence::State;
 
 // A tablet without replicas may have moved to lost servers after the copy. A forced recovery looks
-// for quarantined replicas only at the addresses of its members.
+// for quarantined replicas only on the successors of its members.
 void AdoptQuarantinedConfiguration(const TabletInventory& inventory, TabletEvidence& tablet) {
   const auto quarantined = inventory.quarantined_configurations.find(tablet.id);
   if (quarantined == inventory.quarantined_configurations.end()) return;
@@ -115,6 +115,16 @@ EvidenceMap CollectEvidence(const Catalog& copy, const Table& table, TabletId fi
       ClassifyTablet(reported->server_ids, inventory, tablet);
     } else {
       ClassifyTablet({}, inventory, tablet);
+    }
+  }
+  // The record of a drop stands for the seal, which a server that was down has missed. A tablet
+  // with a majority may have been revived by an earlier recovery, and written since.
+  for (const auto& [id, reported] : reported_tablets) {
+    const TabletId dropped_id(reported.description.max_dropped_tablet_id());
+    const auto root =
+        tablets.find(TabletId(table.children.GetLineage(dropped_id).root_tablet_id()));
+    if (root != tablets.end() && root->second.state != State::kMajority) {
+      root->second.sealed_id = dropped_id;
     }
   }
   return tablets;

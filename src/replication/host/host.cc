@@ -101,6 +101,10 @@ class AssembledHost final : public Host {
   proto::ServerInfo GetServerInfo() override {
     proto::ServerInfo info = info_collector_.CollectInfo();
     info.set_has_quarantined_data(HasQuarantinedData());
+    for (const proto::QuarantinedDirectory& directory : quarantine_.GetDirectories()) {
+      info.add_quarantined_server_ids(directory.server_id());
+      info.set_is_reading_quarantine(!quarantine_.IsLoaded());
+    }
     info.set_retained_directory_count(retainer_.directory_count());
     info.set_missing_witnesses(activation_.DescribeMissingWitnesses());
     *info.mutable_witnesses() = recruiter_.GetStatus();

@@ -716,6 +716,64 @@ class SixServerRecoveryTest : public MasterRecoveryTest {
   SixServerRecoveryTest() : MasterRecoveryTest(6) {}
 };
 
+// A server is down during a drop, and two others are lost with the masters.
+class MissedDropTest : public SixServerRecoveryTest {
+ protected:
+  // Returns the servers to name.
+  Names DropRangeAndLoseServers(int64_t first_id, const Names& retired_addresses) {
+    TableDefinition definition = DefineRangeTable();
+    definition.hash_bucket_count = 30;
+    CreateTable(definition, MakePairs(0, 200));
+    const DiskImage backup = BackUpMaster();
+    for (const std::string& address : retired_addresses) {
+      EXPECT_THAT(SetServerMode(address, ServerMode::kDraining), IsOk());
+      world().RunFor(30s);
+      GetNode(address).Crash(CrashKind::kKill);
+      world().RunFor(70s);
+    }
+    Names lost_addresses = LocateId(first_id).voter_addresses;
+    simulation::SimulatedNode& stale_node = GetNode(lost_addresses.back());
+    lost_addresses.pop_back();
+    stale_node.Crash(CrashKind::kKill);
+    EXPECT_THAT(client().AlterTable({.drop_ranges = {MakeRange(first_id, first_id + 100)}}),
+                IsOk());
+    world().RunFor(3s);
+    for (const std::string& address : lost_addresses) GetNode(address).Crash(CrashKind::kKill);
+    StartMastersOnBackup(backup);
+    stale_node.Start();
+    lost_addresses.insert(lost_addresses.end(), retired_addresses.begin(), retired_addresses.end());
+    return lost_addresses;
+  }
+};
+
+TEST_F(MissedDropTest, DeletedBucketsCannotHaveMovedToTwoServers) {
+  EXPECT_THAT(RecoverMasters(DropRangeAndLoseServers(0, {})),
+              Contains(HasSubstr("0 added and 1 dropped ranges")));
+}
+
+TEST_F(MissedDropTest, RecordOfTheDropCountsBesideThreeLostServers) {
+  EXPECT_THAT(RecoverMasters(DropRangeAndLoseServers(100, {"tserver5:7051"})),
+              Contains(HasSubstr("0 added and 1 dropped ranges")));
+}
+
+TEST_F(MissedDropTest, RangeThatMayHaveMovedNeedsTheNameOfItsTable) {
+  EXPECT_THAT(RunRecovery(DropRangeAndLoseServers(0, {"tserver5:7051"})),
+              HasError(absl::StatusCode::kFailedPrecondition, "table-1 (table 'events')"));
+}
+
+TEST_F(MasterRecoveryTest, BucketThatMovedAfterTheCopyNeedsTheNameOfItsTable) {
+  CreateTable(DefineUnreplicatedTable(4), MakePairs(0, 200));
+  const DiskImage backup = BackUpMaster();
+  ASSERT_THAT(SetServerMode(LocateId(0).leader_address, ServerMode::kDraining), IsOk());
+  world().RunFor(20s);
+  const std::string address = LocateId(0).leader_address;
+  GetNode(address).Crash(CrashKind::kKill);
+  StartMastersOnBackup(backup);
+  EXPECT_THAT(RunRecovery({address}),
+              HasError(absl::StatusCode::kFailedPrecondition, "table-1 (table 'events')"));
+  EXPECT_THAT(RecoverMasters({address, "table-1"}), Contains(HasSubstr("has lost all rows of")));
+}
+
 TEST_F(SixServerRecoveryTest, DropIsRecordedAgainAfterAForcedRecovery) {
   TableDefinition definition = DefineRangeTable();
   definition.hash_columns.clear();

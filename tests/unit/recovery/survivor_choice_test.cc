@@ -1,4 +1,5 @@
 // The replica from which a forced recovery rebuilds a tablet.
+#include "simulation/cluster/log_damage.h"
 #include "unit/client/simulated_cluster_fixture.h"
 
 namespace nyala::client {
@@ -62,6 +63,30 @@ TEST_F(SurvivorChoiceTest, RepetitionOfAFailedRecoveryTakesAMoreRecentReplica) {
   for (const std::string& address : addresses) GetNode(address).Start();
   world().RunFor(5s);
   EXPECT_EQ(RecoverTablet(addresses).refusal, "");
+  EXPECT_EQ(client().ScanSorted().value(), MakePairs(0, 20));
+}
+
+TEST_F(SurvivorChoiceTest, QuarantinedReplicaCountsAtAnotherAddress) {
+  Addresses addresses = CreateTablet(MakePairs(0, 10));
+  simulation::SimulatedNode& stale_node = GetNode(addresses.back());
+  addresses.pop_back();
+  std::string new_address;
+  for (const auto& server : client().CheckCluster().status.tservers) {
+    if (server.replica_count == 0) new_address = server.address;
+  }
+  stale_node.Crash(CrashKind::kKill);
+  ASSERT_THAT(client().Write(Operation::kInsert, MakePairs(10, 20)), IsOk());
+  for (const std::string& address : addresses) GetNode(address).Crash(CrashKind::kKill);
+  GetNode(new_address).Crash(CrashKind::kKill);
+  GetNode(new_address).disk().RestoreImage(GetNode(addresses[0]).disk().SaveImage());
+  simulation::QuarantineManually(GetNode(new_address).disk(), world().random());
+  GetNode(new_address).Start();
+  stale_node.Start();
+  world().RunFor(20s);
+
+  const TabletRecoveryResult result = RecoverTablet(addresses);
+  EXPECT_EQ(result.refusal, "");
+  EXPECT_EQ(result.survivor_address, new_address);
   EXPECT_EQ(client().ScanSorted().value(), MakePairs(0, 20));
 }
 

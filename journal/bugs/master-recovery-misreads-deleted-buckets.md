@@ -1,0 +1,16 @@
+# A recovery of the masters misread buckets that their servers had deleted
+
+**Found by.** An independent model tester, twice.
+
+A listed tablet that its known servers have deleted was either dropped, or has moved to servers that do not answer. Beside any unsealed replica, the recovery assumed the second, and asked nothing.
+
+| Symptom | Fix |
+|---|---|
+| A server missed the drop of a range, and two others were lost with the masters. The range returned, and `nyala cluster recover` then revived 40 dropped rows. | A kept tablet's record of the drop now counts like a seal. Without one, the range is dropped if no bucket has a majority, most are deleted, and fewer servers are lost than one tablet has. |
+| Six tablets had moved to servers that nobody knew. They were replaced by empty ones, with exit status 0, and those servers were not banned. | As for tablets that were created after the copy, `--lost` must name the table. |
+
+**Why most buckets.** Log damage can also remove a replica, and with two lost servers that looks like a deletion. If the rule errs, the replicas stay on their disks as omitted.
+
+**What remains.** The drop of a table's oldest range leaves no record. With three lost servers, the evidence then fits both readings, so the command refuses, and its message names both.
+
+**Tests.** `MissedDropTest`, and `MasterRecoveryTest.BucketThatMovedAfterTheCopyNeedsTheNameOfItsTable`.
