@@ -14,3 +14,15 @@ A listed tablet that its known servers have deleted was either dropped, or has m
 **What remains.** The drop of a table's oldest range leaves no record. With three lost servers, the evidence then fits both readings, so the command refuses, and its message names both.
 
 **Tests.** `MissedDropTest`, and `MasterRecoveryTest.BucketThatMovedAfterTheCopyNeedsTheNameOfItsTable`.
+
+## The mirror image
+
+The same tester then found the opposite error. One server was down while another was drained, and later two more were lost with the masters. The survivor's configuration still named the drained server, which
+answered without a replica. So its tablets counted as deleted, and were replaced by empty ones: 3,679 of 4,000 rows, which the survivor had.
+
+A tablet that seems deleted now keeps a member's replica if its range lives. Lost servers take the places of the missing members in the catalog, so that `nyala cluster recover` finds no majority and rebuilds it.
+If no other bucket decides, the range lives when one missed move explains every deleted bucket. That can revive a dropped range, which is the lesser harm.
+
+**Failed first.** With the survivor's own configuration index, its server refused the rebuild: its own list still had a majority. The catalog's is now one higher.
+
+**Test.** `MissedMoveTest`.

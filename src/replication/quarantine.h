@@ -3,6 +3,7 @@
 // still hold the last copy of a write. See docs/recovery.md.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -45,6 +46,11 @@ class Quarantine {
 
   virtual void ReadReplica(const std::string& directory_name, TabletId tablet_id,
                            absl::AnyInvocable<void(absl::StatusOr<ReplicaContents>)> on_done) = 0;
+
+  // Likewise for all of its replicas. `keeps_command` runs on a worker.
+  virtual void ReadReplicas(
+      const std::string& directory_name, bool (*keeps_command)(const CommittedCommand&),
+      absl::AnyInvocable<void(absl::StatusOr<std::map<TabletId, ReplicaContents>>)> on_done) = 0;
 
   // Requires proof that every replica in the directory is superseded.
   virtual void RemoveDirectory(const std::string& directory_name) = 0;

@@ -1,6 +1,7 @@
 #include "tserver/description_service.h"
 
 #include <algorithm>
+#include <memory>
 #include <set>
 #include <utility>
 
@@ -9,6 +10,7 @@
 #include "replication/quarantine.h"
 #include "tserver/schema_patch.h"
 #include "tserver/split/child_creation.h"
+#include "tserver/split/quarantined_splits.h"
 #include "tserver/tablet.h"
 
 namespace nyala::tserver {
@@ -52,11 +54,7 @@ absl::StatusOr<FinalState> GetFinalState(replication::Host& host, const Tablet& 
 void DescribeSplits(const Tablet& tablet, const FinalState& state,
                     proto::DescribeTabletsResponse::Tablet& output) {
   if (const TabletOrigin* origin = tablet.origin()) {
-    proto::TabletLineage& lineage = *output.mutable_lineage();
-    lineage.set_tablet_id(tablet.id().value());
-    lineage.set_root_tablet_id(origin->root_tablet_id.value());
-    lineage.set_key_start(origin->keys.lower);
-    lineage.set_key_end(origin->keys.upper);
+    *output.mutable_lineage() = MakeLineage(tablet.id(), *origin);
   }
   if (state.split) *output.mutable_split() = state.split->message;
   output.set_is_split_applied(tablet.is_split());
@@ -64,8 +62,8 @@ void DescribeSplits(const Tablet& tablet, const FinalState& state,
   output.set_has_released_rows(tablet.lifecycle() == TabletLifecycle::kReleased);
 }
 
-absl::StatusOr<proto::DescribeTabletsResponse> DescribeTablets(ServerContext& context,
-                                                               const MasterReporter& reporter) {
+absl::StatusOr<proto::DescribeTabletsResponse> DescribeTablets(
+    ServerContext& context, const MasterReporter& reporter, QuarantinedSplits& quarantined_splits) {
   replication::Host& host = *context.host;
   proto::DescribeTabletsResponse response;
   response.set_server_id(host.GetServerId().value());
@@ -81,6 +79,7 @@ absl::StatusOr<proto::DescribeTabletsResponse> DescribeTablets(ServerContext& co
   const auto& directories = host.GetQuarantine().GetDirectories();
   response.mutable_quarantined_directories()->Assign(directories.begin(), directories.end());
   response.set_is_reading_quarantine(!host.GetQuarantine().IsLoaded());
+  NYALA_RETURN_IF_ERROR(quarantined_splits.DescribeSplits(host.GetQuarantine(), response));
   for (const std::string& address : reporter.ListReachableMasters()) {
     response.add_master_addresses(address);
   }
@@ -135,8 +134,9 @@ void RegisterDescriptionService(ServerContext& context, const MasterReporter& re
                                 rpc::RpcServer& rpc_server) {
   rpc_server.RegisterMethod<proto::DescribeTabletsRequest>(
       proto::METHOD_DESCRIBE_TABLETS,
-      [&context, &reporter](const auto& /*request*/, rpc::ServerCallPtr call) {
-        const auto response = DescribeTablets(context, reporter);
+      [&context, &reporter, quarantined_splits = std::make_shared<QuarantinedSplits>()](
+          const auto& /*request*/, rpc::ServerCallPtr call) {
+        const auto response = DescribeTablets(context, reporter, *quarantined_splits);
         response.ok() ? call->Respond(*response) : call->RespondWithError(response.status());
       });
 }

@@ -26,15 +26,30 @@
 namespace nyala::tserver {
 namespace {
 
-// For the `recovered` schema of a replica that has an alteration which the catalog has lost.
-absl::Status CheckKeepsColumns(const schema::Schema& current, const schema::Schema& recovered) {
+// Empty if `later` has all columns of `earlier`.
+std::string JoinDroppedNames(const schema::Schema& earlier, const schema::Schema& later) {
   std::vector<std::string> names;
-  for (const schema::Column& column : current.columns()) {
-    if (!recovered.FindColumnById(column.id)) names.push_back(column.name);
+  for (const schema::Column& column : earlier.columns()) {
+    if (!later.FindColumnById(column.id)) names.push_back(column.name);
   }
+  return absl::StrJoin(names, "', '");
+}
+
+// For a `recovered` schema that may have an alteration which the catalog has lost. The higher of
+// the two versions takes effect.
+absl::Status CheckKeepsColumns(const schema::Schema& current, const schema::Schema& recovered) {
+  if (current.version() > recovered.version()) {
+    const std::string names = JoinDroppedNames(recovered, current);
+    if (names.empty()) return absl::OkStatus();
+    return absl::FailedPreconditionError(absl::StrCat(
+        "its replica has column '", names,
+        "', which was either dropped, or added without `nyala master recover` seeing it. Its "
+        "rebuild would discard those values; export any that you need, and pass --accept-loss"));
+  }
+  const std::string names = JoinDroppedNames(current, recovered);
   if (names.empty()) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrCat(
-      "its replica has an unfinished drop of column '", absl::StrJoin(names, "', '"),
+      "its replica has an unfinished drop of column '", names,
       "' that `nyala master recover` did not see. Its rebuild would complete that drop in all "
       "tablets; save the values that you need from the others, and pass --accept-loss"));
 }
@@ -129,8 +144,8 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
     for (const proto::RecoverReplicasRequest::Table& current : request.tables()) {
       if (TableId(current.table_id()) != table->table_id()) continue;
       NYALA_ASSIGN_OR_RETURN(const auto schema, schema::Schema::Decode(current.schema()));
-      // The catalog would adopt the newer schema, in all tablets.
-      if (schema->version() < table->schema()->version() && request.refuses_loss()) {
+      if (request.refuses_loss() &&
+          (schema->version() < table->schema()->version() || request.has_recovered_catalog())) {
         NYALA_RETURN_IF_ERROR(CheckKeepsColumns(*schema, *table->schema()));
       }
       if (schema->version() <= table->schema()->version()) break;

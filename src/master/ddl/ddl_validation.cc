@@ -9,6 +9,7 @@
 #include "master/catalog/name_history.h"
 #include "master/ddl/standby_tables.h"
 #include "master/ddl/table_limits.h"
+#include "master/ddl/tablet_alterer.h"
 #include "schema/partition_schema.h"
 #include "schema/pending_timestamp.h"
 #include "schema/schema_alteration.h"
@@ -219,6 +220,7 @@ OperationPlan PlanAlteration(const DdlEnvironment& environment, const Table& tab
     target.set_history_retention_ms(request.history_retention_ms());
   // The tablets get a new retention with a new schema version.
   if (!alteration.empty() || target.history_retention_ms() != table.info.history_retention_ms()) {
+    NYALA_RETURN_IF_ERROR(CheckSchemaIsRecovered(environment.catalog, environment.view, table));
     NYALA_ASSIGN_OR_RETURN(
         const schema::SchemaRef new_schema,
         alteration.ApplyTo(*schema, environment.catalog.GetFirstUnusedSchemaNumber()));

@@ -4,6 +4,7 @@
 #include <iterator>
 #include <map>
 
+#include "absl/strings/str_format.h"
 #include "master/ddl/table_limits.h"
 
 namespace nyala::master {
@@ -51,6 +52,28 @@ bool HasSilentServer(const ClusterView& view) {
   return std::ranges::any_of(view.servers(), [](const auto& entry) {
     return !entry.second.IsLive() && entry.second.state != ServerState::kLost;
   });
+}
+
+absl::Status CheckSchemaIsRecovered(const Catalog& catalog, const ClusterView& view,
+                                    const Table& table) {
+  if (catalog.recovery_timestamp() == 0) return absl::OkStatus();
+  absl::btree_set<ServerId> quarantined_ids;
+  for (const auto& [server_id, server] : view.servers()) {
+    if (!server.IsLive()) continue;
+    for (const uint64_t id : server.info.quarantined_server_ids()) quarantined_ids.emplace(id);
+  }
+  const auto is_quarantined = [&](TabletId tablet_id) {
+    return std::ranges::any_of(catalog.tablets().Find(tablet_id)->configuration.members,
+                               [&](const Member& member) {
+                                 return quarantined_ids.contains(member.id.server_id);
+                               }) &&
+           IsTabletLost(catalog, view, tablet_id);
+  };
+  if (std::ranges::none_of(table.tablet_ids, is_quarantined)) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "the quarantined replicas of table '%s' may have alterations that `nyala master recover` did "
+      "not see; rebuild its tablets with `nyala cluster recover` first",
+      table.info.name()));
 }
 
 bool WouldTabletBlockChange(const Catalog& catalog, const ClusterView& view, TabletId tablet_id) {

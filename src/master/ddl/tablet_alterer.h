@@ -14,6 +14,10 @@ bool HasSilentServer(const ClusterView& view);
 // Whether a TabletAlterer would wait for the tablet, because it has no live leader or majority.
 bool WouldTabletBlockChange(const Catalog& catalog, const ClusterView& view, TabletId tablet_id);
 
+// Fails if a recovered catalog may lack alterations that only a quarantined tablet of `table` has.
+absl::Status CheckSchemaIsRecovered(const Catalog& catalog, const ClusterView& view,
+                                    const Table& table);
+
 // Retries until each tablet's leader has confirmed the change. The master's hybrid clock passes the
 // timestamps of the confirmations, so the end of the stage is stamped above all of them.
 class TabletAlterer final : public StageTask {

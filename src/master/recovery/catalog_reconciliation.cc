@@ -46,7 +46,7 @@ size_t CountTabletsWithoutMajority(const RangeMap& ranges) {
       if (root == nullptr) continue;
       const auto current = root->children.empty() ? std::span(root, 1) : std::span(root->children);
       tablet_count += std::ranges::count_if(current, [](const TabletEvidence& tablet) {
-        return tablet.state == State::kMinority || tablet.state == State::kQuarantined;
+        return tablet.CanBeRebuilt() && tablet.state != State::kMajority;
       });
     }
   }
@@ -187,6 +187,7 @@ class Reconciler {
     info.set_table_id(table_id.value());
     if (is_name_lost) info.set_name(ChooseName(table_id));
     output.set_bucket_count(table.initial_bucket_count);
+    NYALA_RETURN_IF_ERROR(CheckDropsAreNotUndone(info, reported));
     const EvidenceMap evidence =
         CollectEvidence(copy_, table, TabletId(first_uncertain_tablet_id_), reported, inventory_);
     NYALA_ASSIGN_OR_RETURN(const bool has_new_schema, AdoptSchema(reported, evidence, info));
@@ -256,6 +257,32 @@ class Reconciler {
     return absl::OkStatus();
   }
 
+  // A drop or a split has ended the tablet on a majority. The new masters would delete its
+  // replicas.
+  absl::Status CheckDropsAreNotUndone(const proto::TableInfo& info,
+                                      const ReportedTablets& reported) const {
+    const std::string lost_name = absl::StrCat("table-", info.table_id());
+    if (inventory_.lost_names.contains(lost_name)) return absl::OkStatus();
+    for (const auto& [id, tablet] : reported) {
+      const proto::DescribeTabletsResponse::Tablet& description = tablet.description;
+      if (!IsDroppedInCopy(id) || description.is_sealed() || description.has_split() ||
+          !description.has_rows()) {
+        continue;
+      }
+      TabletEvidence evidence{.id = id};
+      AdoptNewerConfiguration(description.configuration(), evidence.configuration);
+      ClassifyTablet(tablet.server_ids, inventory_, evidence);
+      if (evidence.state != State::kMajority) continue;
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "the copy of the catalog has dropped or split tablet %d of table '%s', but a majority of "
+          "its replicas still has its rows, as after a restore of all disks. Use a copy from "
+          "before that change or after that restore. Or export those replicas, and add %s to "
+          "--lost, which deletes them",
+          id.value(), info.name(), lost_name));
+    }
+    return absl::OkStatus();
+  }
+
   std::string ChooseName(TableId table_id) const {
     std::string name = absl::StrCat("recovered_", table_id.value());
     while (copy_.FindVisibleTable(name) != nullptr || copy_.IsNameLocked(name)) name += '_';
@@ -297,7 +324,8 @@ class Reconciler {
     info.clear_ranges();
     std::set<RangeBounds> moved_ranges;  // With a tablet that has left its known servers.
     for (const auto& [id, tablet] : evidence) {
-      if (tablet.is_listed && tablet.state == State::kDeleted) moved_ranges.insert(tablet.bounds);
+      if (tablet.is_listed && tablet.state == State::kDeleted && !tablet.CanBeRebuilt())
+        moved_ranges.insert(tablet.bounds);
     }
     const size_t previous_tablet_count = tablets_.size();
     const size_t previous_empty_count = result_.empty_tablets.size();
@@ -331,11 +359,12 @@ class Reconciler {
   absl::Status AddPartition(const TabletEvidence& root, proto::CatalogSnapshot::Table& output) {
     const TableId table_id(output.info().table_id());
     output.add_tablet_ids(root.id.value());
-    if (root.children.empty()) tablets_.FindOrInsert(root.id) = {table_id, root.configuration};
+    if (root.children.empty())
+      tablets_.FindOrInsert(root.id) = {table_id, root.GetRecoveredConfiguration()};
     for (const TabletEvidence& child : root.children) {
       proto::TabletLineage& lineage = *output.add_children() = child.lineage;
-      if (child.state > State::kLost) {
-        tablets_.FindOrInsert(child.id) = {table_id, child.configuration};
+      if (child.CanBeRebuilt()) {
+        tablets_.FindOrInsert(child.id) = {table_id, child.GetRecoveredConfiguration()};
         continue;
       }
       const bool has_unknown_servers =
@@ -469,9 +498,14 @@ class Reconciler {
   // Only the end of a replication makes a standby writable. Otherwise its checkpoint in the copy
   // may precede the drop of a range or a forced recovery.
   absl::Status ReconcileStandby(proto::TableInfo& info) {
-    if (!info.has_standby()) return absl::OkStatus();
     NYALA_ASSIGN_OR_RETURN(const schema::SchemaRef schema, schema::Schema::Decode(info.schema()));
-    if (schema->is_read_only()) {
+    if (!info.has_standby()) {
+      if (schema->is_read_only() && !copy_.tables().contains(TableId(info.table_id()))) {
+        AddFinding(info,
+                   "is read-only; if it was a standby, its rows may be incomplete, so drop it and "
+                   "create its replication again");
+      }
+    } else if (schema->is_read_only()) {
       MarkStandbyDamaged("nyala master recover", info);
       AddFinding(info, "is a standby without a valid checkpoint; create its replication again");
     } else {

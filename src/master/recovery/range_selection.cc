@@ -63,11 +63,27 @@ void RemoveDroppedTablets(Tablets& tablets, const LostServers& lost_servers) {
         tablets, [&](const auto* tablet) { return tablet->is_listed && tablet->state == state; });
   };
   const auto minority_count = count_listed_tablets(State::kMinority);
-  const bool is_listed_range_dropped = count_listed_tablets(State::kDeleted) > minority_count &&
+  // A replica that has missed one move also lacks its peers.
+  const bool may_have_missed_moves = std::ranges::all_of(tablets, [](const auto* tablet) {
+    return !tablet->is_listed || tablet->state != State::kDeleted ||
+           (tablet->survivor_configuration && tablet->has_lost_member);
+  });
+  const bool is_listed_range_dropped = !may_have_missed_moves &&
+                                       count_listed_tablets(State::kDeleted) > minority_count &&
                                        count_listed_tablets(State::kMajority) == 0 &&
                                        (minority_count == 0 || !lost_servers.CanHoldTablet());
+  // An unlisted tablet belongs to a live range if another bucket of its generation is in use.
+  const Tablets all_tablets = tablets;
+  const auto is_range_live = [&](const TabletEvidence& tablet) {
+    if (tablet.is_listed) return !is_listed_range_dropped;
+    return std::ranges::any_of(all_tablets, [&](const TabletEvidence* other) {
+      return other->IsNewAndInUse() &&
+             other->id.value() + tablet.bucket == tablet.id.value() + other->bucket;
+    });
+  };
   std::erase_if(tablets, [&](const TabletEvidence* tablet) {
-    return tablet->state == State::kDeleted || (tablet->is_listed && is_listed_range_dropped);
+    if (tablet->state != State::kDeleted) return tablet->is_listed && is_listed_range_dropped;
+    return !tablet->CanBeRebuilt() || !is_range_live(*tablet);
   });
 }
 

@@ -5,8 +5,11 @@
 #include <iterator>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
+
+#include "replication/quarantine.h"
 
 namespace nyala::master {
 namespace {
@@ -146,9 +149,57 @@ void SummarizeChildren(TabletEvidence& partition) {
   partition.state = is_deleted ? State::kDeleted : best.state;
   partition.configuration = best.configuration;
   partition.has_missing_replica = best.has_missing_replica;
+  for (const TabletEvidence& child : partition.children) {
+    if (!is_deleted || !child.survivor_configuration) continue;
+    partition.survivor_configuration = child.survivor_configuration;
+    partition.has_lost_member = child.has_lost_member;
+  }
+}
+
+// Whether the keys of `quarantined` belong to itself or an ancestor that has no majority. A forced
+// recovery of that tablet may have undone the split.
+bool IsNeeded(const ReportedTablet& quarantined, const TabletEvidence& partition) {
+  const proto::DescribeTabletsResponse::Tablet& description = quarantined.description;
+  const std::string& key = description.lineage().key_start();
+  const auto current =
+      partition.children.empty() ? std::span(&partition, 1) : std::span(partition.children);
+  return std::ranges::any_of(current, [&](const TabletEvidence& tablet) {
+    return tablet.lineage.key_start() <= key && EndsAbove(tablet.lineage, key) &&
+           tablet.id.value() <= description.tablet_id() && tablet.state != State::kMajority &&
+           !replication::HasRecoveryGap(description.configuration().index(),
+                                        tablet.configuration.index);
+  });
 }
 
 }  // namespace
+
+bool AddQuarantinedSplits(const TabletEvidence& partition, const TabletInventory& inventory,
+                          ReportedTablets& reported_tablets) {
+  const auto quarantined = inventory.quarantined_split_tablets.find(partition.id);
+  if (quarantined == inventory.quarantined_split_tablets.end()) return false;
+  ReportedTablets added_tablets;
+  for (const auto& [id, tablet] : quarantined->second) {
+    if (IsNeeded(tablet, partition)) added_tablets.emplace(id, tablet);
+  }
+  // Without both children, the parent is rebuilt first, and creates them.
+  for (const auto& [id, tablet] : ReportedTablets(added_tablets)) {
+    if (!tablet.description.has_split()) continue;
+    const auto child_ids = GetChildIds(tablet.description.split());
+    if (std::ranges::all_of(child_ids, [&](TabletId child_id) {
+          return added_tablets.contains(child_id) || reported_tablets.contains(child_id);
+        })) {
+      continue;
+    }
+    for (const TabletId child_id : child_ids) added_tablets.erase(child_id);
+  }
+  for (const auto& [id, tablet] : added_tablets) {
+    auto& description = reported_tablets.insert({id, tablet}).first->second.description;
+    if (!description.has_split() && tablet.description.has_split()) {
+      *description.mutable_split() = tablet.description.split();
+    }
+  }
+  return !added_tablets.empty();
+}
 
 void CollectSplitEvidence(const Catalog& copy, const Table& table,
                           const ReportedTablets& reported_tablets, const TabletInventory& inventory,

@@ -13,4 +13,9 @@ void CollectSplitEvidence(const Catalog& copy, const Table& table,
                           const ReportedTablets& reported_tablets, const TabletInventory& inventory,
                           TabletEvidence& partition);
 
+// Adds to the `reported_tablets` of `partition` the splits that only quarantined replicas have,
+// where no tablet has a majority. Returns whether there may be any.
+bool AddQuarantinedSplits(const TabletEvidence& partition, const TabletInventory& inventory,
+                          ReportedTablets& reported_tablets);
+
 }  // namespace nyala::master

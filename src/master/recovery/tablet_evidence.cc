@@ -24,6 +24,22 @@ void AdoptQuarantinedConfiguration(const TabletInventory& inventory, TabletEvide
   }
 }
 
+// Empty if there are too few lost servers.
+std::optional<Configuration> ReplaceMissingMembers(Configuration configuration,
+                                                   const ServerIds& holder_ids,
+                                                   const absl::btree_set<ServerId>& lost_ids) {
+  for (Member& member : configuration.members) {
+    ServerId& server_id = member.id.server_id;
+    if (lost_ids.contains(server_id) || std::ranges::count(holder_ids, server_id) != 0) continue;
+    const auto replacement = std::ranges::find_if(
+        lost_ids, [&](ServerId id) { return configuration.FindMember(id) == nullptr; });
+    if (replacement == lost_ids.end()) return std::nullopt;
+    server_id = *replacement;
+  }
+  ++configuration.index;  // Above the survivor's, and below that of any completed move.
+  return configuration;
+}
+
 }  // namespace
 
 void AdoptNewerConfiguration(const proto::Configuration& reported, Configuration& configuration) {
@@ -54,6 +70,11 @@ void ClassifyTablet(const ServerIds& holder_ids, const TabletInventory& inventor
     tablet.state = State::kMajority;
   } else if (tablet.has_missing_replica && holder_ids.size() < GetMajority(final_ids.size())) {
     tablet.state = State::kDeleted;
+    if (std::ranges::any_of(members, has_replica)) {
+      tablet.survivor_configuration =
+          ReplaceMissingMembers(tablet.configuration, holder_ids, inventory.lost_server_ids);
+      tablet.has_lost_member = std::ranges::any_of(members, is_lost);
+    }
   } else if (!holder_ids.empty()) {
     tablet.state = State::kMinority;
   } else {
@@ -106,15 +127,22 @@ EvidenceMap CollectEvidence(const Catalog& copy, const Table& table, TabletId fi
     if (id != root_id || description.has_split()) split_partitions[root_id][id] = reported;
   }
   for (auto& [id, tablet] : tablets) {
+    const TabletEvidence unclassified = tablet;
     const ReportedTablet* reported = reported_roots[id];
-    if (const auto partition = split_partitions.find(id); partition != split_partitions.end()) {
-      if (reported != nullptr) partition->second[id] = *reported;
-      CollectSplitEvidence(copy, table, partition->second, inventory, tablet);
+    const bool is_split = split_partitions.contains(id);
+    ReportedTablets partition = is_split ? std::move(split_partitions[id]) : ReportedTablets();
+    if (reported != nullptr) partition[id] = *reported;
+    if (is_split) {
+      CollectSplitEvidence(copy, table, partition, inventory, tablet);
     } else if (reported != nullptr) {
       AdoptNewerConfiguration(reported->description.configuration(), tablet.configuration);
       ClassifyTablet(reported->server_ids, inventory, tablet);
     } else {
       ClassifyTablet({}, inventory, tablet);
+    }
+    if (AddQuarantinedSplits(tablet, inventory, partition)) {
+      tablet = unclassified;
+      CollectSplitEvidence(copy, table, partition, inventory, tablet);
     }
   }
   // The record of a drop stands for the seal, which a server that was down has missed. A tablet

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -33,6 +34,11 @@ struct TabletEvidence {
   // been deleted either, so a missing bucket is on a server that has not answered.
   bool IsNewAndInUse() const { return !is_listed && WasVisible() && state == State::kMajority; }
 
+  bool CanBeRebuilt() const { return state > State::kLost || survivor_configuration; }
+  const Configuration& GetRecoveredConfiguration() const {
+    return survivor_configuration ? *survivor_configuration : configuration;
+  }
+
   TabletId id;
   RangeBounds bounds;
   uint32_t bucket = 0;
@@ -43,6 +49,10 @@ struct TabletEvidence {
   TabletId sealed_id;      // Its own ID or that of a descendant. Zero if none is sealed.
   bool has_rows = false;
   bool has_missing_replica = false;  // A voter has answered without one.
+  // For kDeleted, if a member still has a replica. It may have missed moves to lost servers, which
+  // replace the missing members here, so that a forced recovery can rebuild the tablet.
+  std::optional<Configuration> survivor_configuration;
+  bool has_lost_member = false;  // With it: whether a single move suffices to explain that.
 
   std::vector<TabletEvidence> children;  // In key order. Keys without a known tablet have the ID 0.
   proto::TabletLineage lineage;          // Of an element of `children`.

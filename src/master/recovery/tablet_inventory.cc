@@ -42,6 +42,16 @@ absl::Status TabletInventory::AddResponse(const proto::DescribeTabletsResponse& 
       if (replica.configuration().index() >= newest.index()) newest = replica.configuration();
     }
   }
+  for (const auto& directory : response.quarantined_split_tablets()) {
+    if (ClusterId(directory.cluster_id()) != cluster_id) continue;
+    for (const auto& replica : directory.tablets()) {
+      const ReportedTablet tablet{replica};
+      ReportedTablets& partition = quarantined_split_tablets[tablet.GetRootId()];
+      MergeDescription(
+          replica,
+          partition.insert({TabletId(replica.tablet_id()), tablet}).first->second.description);
+    }
+  }
   // By table ID and schema version.
   std::map<std::pair<uint64_t, uint32_t>, std::shared_ptr<const ReportedDefinition>> definitions;
   for (const auto& table : response.tables()) {

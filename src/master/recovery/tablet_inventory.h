@@ -47,6 +47,8 @@ struct TabletInventory {
   absl::btree_set<TabletId> absent_tablet_ids;
   // The most recent one among each tablet's quarantined replicas.
   std::map<TabletId, proto::Configuration> quarantined_configurations;
+  // By root, the quarantined children and parents. They have no `definition` or `server_ids`.
+  std::map<TabletId, ReportedTablets> quarantined_split_tablets;
   FeatureLevel feature_level = 0;
   proto::AccessPolicy access_policy;  // The newest.
 

@@ -173,6 +173,7 @@ void TabletRecovery::SendRecoverReplicas(const RecoveryRef& recovery) {
   for (auto& [survivor_id, request] : requests) {
     request.set_catalog_index(recovery->commit_index);
     request.set_refuses_loss(!recovery->request.accepts_loss());
+    request.set_has_recovered_catalog(context_.catalog.recovery_timestamp() != 0);
     request.set_boot_id(recovery->boot_ids[survivor_id].value());
     for (const ServerId lost_id : context_.catalog.lost_server_ids()) {
       request.add_lost_server_ids(lost_id.value());

@@ -362,6 +362,27 @@ void QuarantineStore::ReadReplica(
       std::move(on_done));
 }
 
+void QuarantineStore::ReadReplicas(
+    const std::string& directory_name, bool (*keeps_command)(const CommittedCommand&),
+    absl::AnyInvocable<void(absl::StatusOr<std::map<TabletId, ReplicaContents>>)> on_done) {
+  ComputeOnWorker(
+      environment_.runtime.scheduler, SchedulingGroup::kRepair,
+      [&runtime = environment_.runtime, path = GetPath(directory_name),
+       unreadable_count = log_states_[directory_name].unreadable_block_count,
+       keeps_command]() -> absl::StatusOr<std::map<TabletId, ReplicaContents>> {
+        NYALA_ASSIGN_OR_RETURN(SalvagedLog log, ReadLog(runtime, path, unreadable_count));
+        std::map<TabletId, ReplicaContents> replicas;
+        for (const auto& [tablet_id, replica] : log.replay.replicas()) {
+          NYALA_ASSIGN_OR_RETURN(auto commands,
+                                 DecodeCommands(replica.first_index, replica.entries));
+          std::erase_if(commands, std::not_fn(keeps_command));
+          replicas[tablet_id] = {replica.checkpoint->state(), std::move(commands)};
+        }
+        return replicas;
+      },
+      std::move(on_done));
+}
+
 void QuarantineStore::RemoveDirectory(const std::string& directory_name) {
   // A read error may have hidden replicas from the proof.
   if (log_states_[directory_name].first_read_error_time) return;

@@ -47,6 +47,10 @@ class QuarantineStore final : public Quarantine {
   bool IsLoaded() const override { return unloaded_count_ == 0; }
   void ReadReplica(const std::string& directory_name, TabletId tablet_id,
                    absl::AnyInvocable<void(absl::StatusOr<ReplicaContents>)> on_done) override;
+  void ReadReplicas(const std::string& directory_name,
+                    bool (*keeps_command)(const CommittedCommand&),
+                    absl::AnyInvocable<void(absl::StatusOr<std::map<TabletId, ReplicaContents>>)>
+                        on_done) override;
   void RemoveDirectory(const std::string& directory_name) override;
 
  private:

@@ -761,6 +761,103 @@ TEST_F(MissedDropTest, RangeThatMayHaveMovedNeedsTheNameOfItsTable) {
               HasError(absl::StatusCode::kFailedPrecondition, "table-1 (table 'events')"));
 }
 
+// The parameter is the bucket count.
+class MissedMoveTest : public SixServerRecoveryTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(BucketCounts, MissedMoveTest, testing::Values(0, 30));
+
+TEST_P(MissedMoveTest, SurvivorIsRebuiltAlthoughItsFormerPeerHasNoReplica) {
+  TableDefinition definition = DefineHashTable(GetParam());
+  if (GetParam() == 0) definition.hash_columns.clear();
+  CreateTable(definition, MakePairs(0, 200));
+  const DiskImage backup = BackUpMaster();
+  const Names former_addresses = LocateId(0).voter_addresses;
+  const std::string& survivor_address = former_addresses[0];
+  ASSERT_THAT(SetServerMode(survivor_address, ServerMode::kMaintenance), IsOk());
+  world().RunFor(5s);
+  GetNode(survivor_address).Crash(CrashKind::kKill);
+  ASSERT_THAT(SetServerMode(former_addresses[1], ServerMode::kDraining), IsOk());
+  world().RunFor(1min);
+  Names lost_addresses = LocateId(0).voter_addresses;
+  ASSERT_THAT(lost_addresses, Not(Contains(former_addresses[1])));
+  ASSERT_EQ(std::erase(lost_addresses, survivor_address), 1);
+  for (const std::string& address : lost_addresses) GetNode(address).Crash(CrashKind::kKill);
+  StartMastersOnBackup(backup);
+  GetNode(survivor_address).Start();
+
+  RecoverMasters(lost_addresses);
+  world().RunFor(5s);
+  ASSERT_THAT(DeclareLost(lost_addresses), IsOk());
+  EXPECT_EQ(ScanByName("events").value(), MakePairs(0, 200));
+}
+
+// Only a quarantined replica has the column "count".
+class QuarantinedColumnTest : public MasterRecoveryTest {
+ protected:
+  void SetUp() override {
+    MasterRecoveryTest::SetUp();
+    TableDefinition definition = DefineHashTable(0);
+    definition.hash_columns.clear();
+    definition.replication_factor = 1;
+    CreateTable(definition, MakePairs(0, 10));
+    const DiskImage backup = BackUpMaster();
+    ASSERT_THAT(AddColumn("count"), IsOk());
+    address_ = LocateId(0).leader_address;
+    StartMastersOnBackup(backup);
+    GetNode(address_).Crash(CrashKind::kKill);
+    simulation::QuarantineManually(GetNode(address_).disk(), world().random());
+    GetNode(address_).Start();
+    RecoverMasters({address_});
+  }
+
+  absl::Status AddColumn(const std::string& name) {
+    return OpenOtherClient().AlterTable({.columns = {.add_columns = {MakeColumn(name)}}});
+  }
+
+  std::string address_;
+};
+
+TEST_F(QuarantinedColumnTest, AlterationIsRefusedUntilTheTabletIsRebuilt) {
+  EXPECT_THAT(AddColumn("price"),
+              HasError(absl::StatusCode::kFailedPrecondition, "`nyala cluster recover` first"));
+  EXPECT_EQ(DeclareLost({address_}).value().at(0).refusal, "");
+  EXPECT_THAT(AddColumn("price"), IsOk());
+  EXPECT_EQ(OpenOtherClient().table().GetDescription()->schema->column_count(), 4);
+}
+
+TEST_F(QuarantinedColumnTest, RebuildAfterAnAlterationDiscardsItOnlyIfThatIsAccepted) {
+  GetNode(address_).Crash(CrashKind::kKill);
+  world().RunFor(30s);
+  ASSERT_THAT(AddColumn("price"), IsOk());
+  GetNode(address_).Start();
+  world().RunFor(10s);
+  EXPECT_THAT(DeclareLost({address_}).value().at(0).refusal, HasSubstr("has column 'count'"));
+  EXPECT_EQ(DeclareLost({address_}, /*accepts_loss=*/true).value().at(0).refusal, "");
+  EXPECT_EQ(ScanByName("events").value(), MakePairs(0, 10));
+}
+
+TEST_F(ThreeServerRecoveryTest, CopyWithAnUndoneDropDeletesNothing) {
+  CreateTable(DefineHashTable(3), MakePairs(0, 10));
+  const DiskImage earlier_backup = BackUpMaster();
+  std::map<std::string, DiskImage> images;
+  for (const char* name : {"tserver0", "tserver1", "tserver2", "master0", "master1", "master2"}) {
+    images.emplace(name, GetNode(name).disk().SaveImage());
+  }
+  ASSERT_THAT(client().DropTable(), IsOk());
+  const DiskImage later_backup = BackUpMaster();
+  for (const auto& [name, image] : images) GetNode(name).Crash(CrashKind::kKill);
+  for (const auto& [name, image] : images) {
+    GetNode(name).disk().RestoreImage(image);
+    GetNode(name).Start();
+  }
+  ASSERT_EQ(ScanByName("events").value(), MakePairs(0, 10));
+
+  StartMastersOnBackup(later_backup);
+  EXPECT_THAT(RunRecovery(), HasError(absl::StatusCode::kFailedPrecondition, "still has its rows"));
+  RecoverFromBackup(earlier_backup);
+  EXPECT_EQ(ScanByName("events").value(), MakePairs(0, 10));
+}
+
 TEST_F(MasterRecoveryTest, BucketThatMovedAfterTheCopyNeedsTheNameOfItsTable) {
   CreateTable(DefineUnreplicatedTable(4), MakePairs(0, 200));
   const DiskImage backup = BackUpMaster();

@@ -1,4 +1,5 @@
 // Both recoveries, at every step of a split.
+#include "simulation/cluster/log_damage.h"
 #include "unit/recovery/master_recovery_fixture.h"
 
 namespace nyala::client {
@@ -37,6 +38,14 @@ class SplitRecoveryTest : public MasterRecoveryTest, public testing::WithParamIn
     Names addresses = {GetAddress(survivor_index + 1), GetAddress(survivor_index + 2)};
     for (const std::string& address : addresses) RestartWithEmptyDisk(address);
     return addresses;
+  }
+
+  void QuarantineServers(const Names& addresses) {
+    for (const std::string& address : addresses) GetNode(address).Crash(CrashKind::kKill);
+    for (const std::string& address : addresses) {
+      simulation::QuarantineManually(GetNode(address).disk(), world().random());
+      GetNode(address).Start();
+    }
   }
 
   std::vector<TabletRecoveryResult> RecoverTablets(const Names& addresses) {
@@ -129,6 +138,46 @@ TEST_P(SplitRecoveryTest, RowsInQuarantineArePreferredToThoseOfALaggingSurvivor)
   GetNode(GetAddress(0)).Start();
   world().RunFor(5s);
   RecoverTablets(lost_addresses);
+  ExpectUsableTable();
+}
+
+TEST_P(SplitRecoveryTest, CatalogAndTabletsAreRecoveredFromQuarantine) {
+  CreateRows();
+  const DiskImage backup = BackUpMaster();
+  RunSplitsUntilStep();
+  StartMastersOnBackup(backup);
+  const Names addresses = {GetAddress(0), GetAddress(1), GetAddress(2)};
+  QuarantineServers(addresses);
+  RecoverMasters(addresses);
+  RecoverTablets(addresses);
+  ExpectUsableTable();
+}
+
+TEST_P(SplitRecoveryTest, SplitThatALaggingSurvivorLacksIsRecoveredFromQuarantine) {
+  CreateRows();
+  const DiskImage backup = BackUpMaster();
+  GetNode(GetAddress(0)).Crash(CrashKind::kKill);
+  ASSERT_THAT(client().Write(Operation::kUpdate, MakePairs(0, 200)), IsOk());
+  RunSplitsUntilStep();
+  StartMastersOnBackup(backup);
+  RestartWithEmptyDisk(GetAddress(1));
+  QuarantineServers({GetAddress(2)});
+  GetNode(GetAddress(0)).Start();
+  RecoverMasters({GetAddress(1), GetAddress(2)});
+  RecoverTablets({GetAddress(1), GetAddress(2)});
+  ExpectUsableTable();
+}
+
+TEST_F(SplitRecoveryTest, QuarantinedChildrenOfADeletedParentAreRecovered) {
+  CreateRows();
+  const DiskImage backup = BackUpMaster();
+  ASSERT_THAT(client().SplitTablets({25, 50, 75}), IsOk());
+  world().RunFor(12min);
+  StartMastersOnBackup(backup);
+  const Names addresses = {GetAddress(0), GetAddress(1), GetAddress(2)};
+  QuarantineServers(addresses);
+  EXPECT_THAT(RecoverMasters(addresses), Not(Contains(HasSubstr("has lost all rows"))));
+  RecoverTablets(addresses);
   ExpectUsableTable();
 }
 

@@ -1,0 +1,33 @@
+// Finds the splits in a server's quarantined replicas, for a recovery of the catalog.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "proto/quarantine.pb.h"
+#include "replication/quarantine.h"
+#include "tserver/tablet_state.h"
+
+namespace nyala::tserver {
+
+proto::TabletLineage MakeLineage(TabletId tablet_id, const TabletOrigin& origin);
+
+// Used on the loop only.
+class QuarantinedSplits {
+ public:
+  // Sets `quarantined_split_tablets`, or else `is_reading_quarantine`. After an error, the next
+  // call reads that directory again.
+  absl::Status DescribeSplits(replication::Quarantine& quarantine,
+                              proto::DescribeTabletsResponse& response);
+
+ private:
+  using Tablets = std::vector<proto::DescribeTabletsResponse::Tablet>;
+
+  // By encoded QuarantinedDirectory, which changes if more of its log becomes readable. Empty while
+  // it is being read.
+  std::map<std::string, std::optional<absl::StatusOr<Tablets>>> results_;
+};
+
+}  // namespace nyala::tserver
