@@ -202,7 +202,7 @@ def _load_table(
     def load_missing_tablets() -> Table:
         table = client.open_table(staging_name)
         _record_progress(progress, table, "")  # Identifies the table even if it has no tablet.
-        restore_splits(table, reader.table.definition)
+        restore_splits(client, table, reader.table.definition)
         loaded_ids = _list_loaded_tablets(progress, table)
         tablet_ids = select_tablets(reader.table.parts, shard)
         missing_ids = [each for each in tablet_ids if str(each) not in loaded_ids]

@@ -4,11 +4,13 @@ import contextlib
 from collections.abc import Callable
 from typing import Any
 
+from nyala.client import Client
 from nyala.errors import DEFAULT_TIMEOUT, InvalidArgument
 from nyala.table import Table
 
 # Of one request, which must finish within DEFAULT_TIMEOUT.
 MAX_SPLIT_KEY_COUNT = 32
+SPLIT_FEATURE_LEVEL = 5
 
 
 def store_split_keys(table: Table, definition: dict[str, Any]) -> None:
@@ -23,8 +25,8 @@ def store_split_keys(table: Table, definition: dict[str, Any]) -> None:
         definition["split_keys"] = keys
 
 
-def restore_splits(table: Table, definition: dict[str, Any]) -> None:
-    """Idempotent. A cluster whose upgrade is not finalized refuses, and gets no splits."""
+def restore_splits(client: Client, table: Table, definition: dict[str, Any]) -> None:
+    """Idempotent. A cluster below SPLIT_FEATURE_LEVEL gets no splits."""
     keys = [
         [
             tuple(value) if isinstance(value, list) else value  # A decimal.
@@ -32,6 +34,8 @@ def restore_splits(table: Table, definition: dict[str, Any]) -> None:
         ]
         for key in definition.get("split_keys", [])
     ]
+    if keys and client.get_cluster_status()["feature_level"] < SPLIT_FEATURE_LEVEL:
+        return
     for start in range(0, len(keys), MAX_SPLIT_KEY_COUNT):
         request_keys = keys[start : start + MAX_SPLIT_KEY_COUNT]
         try:

@@ -18,6 +18,16 @@ void RejectRowWithoutRange(WriteOperation& operation, uint32_t row_index) {
                                         rows.FormatPrimaryKey(row_index)));
 }
 
+// By the cached schema and feature level.
+absl::Status CheckOperation(const WriteOperation& operation, const CoreContext& context) {
+  absl::Status status = operation.encoded_rows()->status();
+  if (operation.HasConditionsOrGroup()) {
+    status.Update(CheckClusterLevel(context.feature_level(), kRelease06FeatureLevel,
+                                    "conditional and atomic writes"));
+  }
+  return status;
+}
+
 }  // namespace
 
 void TableWriter::Write(const WriteOperationRef& operation, Duration timeout,
@@ -44,11 +54,7 @@ void TableWriter::BindOperations() {
     if (operation->is_finished()) continue;
     operation->UpdateEncoding(table_.description());
     const EncodedRows& rows = *operation->encoded_rows();
-    absl::Status status = rows.status();
-    if (operation->HasConditionsOrGroup()) {
-      status.Update(CheckClusterLevel(services_.context.feature_level(), kRelease06FeatureLevel,
-                                      "conditional and atomic writes"));
-    }
+    const absl::Status status = CheckOperation(*operation, services_.context);
     if ((rows.HasInvalidRows() || !status.ok()) && !operation->is_schema_checked) {
       return CheckSchema();
     }
@@ -84,8 +90,8 @@ void TableWriter::HandleSchemaCheck(uint64_t last_order, const absl::Status& sta
   for (const WriteOperationRef& operation : unbound_operations_) {
     if (!operation->is_finished()) operation->UpdateEncoding(table_.description());
   }
-  const auto has_known_columns = [](const WriteOperationRef& operation) {
-    return !operation->is_finished() && operation->encoded_rows()->status().ok();
+  const auto has_known_columns = [&](const WriteOperationRef& operation) {
+    return !operation->is_finished() && CheckOperation(*operation, services_.context).ok();
   };
   const bool may_wait =
       IsTransient(status) && std::ranges::none_of(unbound_operations_, has_known_columns);
@@ -94,7 +100,7 @@ void TableWriter::HandleSchemaCheck(uint64_t last_order, const absl::Status& sta
     operation->is_schema_checked = true;
     if (status.ok() || has_known_columns(operation)) continue;
     const absl::Status cause(status.code(),
-                             absl::StrCat(operation->encoded_rows()->status().message(),
+                             absl::StrCat(CheckOperation(*operation, services_.context).message(),
                                           " in the cached schema, and ", status.message()));
     services_.tracker.FinishWithError(operation, WriteOutcome::kNotApplied,
                                       AddTableName(*table_.description(), cause));

@@ -29,6 +29,7 @@ class EarlierMasterTest : public testing::Test {
 
   void StartMaster() {
     simulation::SimulatedNode& node = world_.AddNode("master");
+    master_node_ = &node;
     rpc::RpcServer& server =
         node.Own(rpc::RpcServer::Listen(node.runtime(), "master:7051").value());
     server.SetIdentity(ClusterId(1), ServerId(1));
@@ -59,6 +60,7 @@ class EarlierMasterTest : public testing::Test {
   proto::GetTableResponse table_response_;
   int alteration_count_ = 0;
   simulation::SimulatedWorld world_{/*seed=*/1};
+  simulation::SimulatedNode* master_node_ = nullptr;
   std::optional<TestClient> client_;
 };
 
@@ -70,6 +72,24 @@ TEST_F(EarlierMasterTest, ChangeOfAutoSplitIsRefusedWithoutEffect) {
   }
   EXPECT_EQ(alteration_count_, 0);
   EXPECT_THAT(client_->AlterTable({.auto_split = true}), IsOk());
+}
+
+// The upgrade may have been finalized since the last answer.
+TEST_F(EarlierMasterTest, CachedFeatureLevelRefusesNoConditionalWrite) {
+  const auto write_conditionally = [&] {
+    const RowBatch expected = RowBatchBuilder({"amount"}).AddRow({int64_t{0}}).Finish();
+    return client_
+        ->Run<WriteResult>([&](auto on_done) {
+          client_->core().Write(
+              PrepareWrite(client_->table(), {Operation::kUpdate, MakeRows({{1, 5}}), expected}),
+              5s, on_done);
+        })
+        .status;
+  };
+  table_response_.set_feature_level(kRelease06FeatureLevel - 1);
+  EXPECT_THAT(write_conditionally(), HasError(kRefusal, "need feature level"));
+  master_node_->Crash(simulation::CrashKind::kKill);
+  EXPECT_TRUE(absl::IsUnavailable(write_conditionally()));
 }
 
 TEST_F(EarlierMasterTest, ChangeOfAutoSplitFailsIfTheLeaderChangesAfterTheCheck) {
