@@ -27,3 +27,15 @@
 
 **Tests.** In `tests/python/test_file_refusals.py`: `test_first_row_that_resembles_the_others_is_not_lost`, `test_header_without_any_of_the_names_stops_the_import`,
 `test_total_with_a_unit_is_no_data`, `test_column_named_like_a_version_needs_a_type_for_a_final_zero`, and two cases of `test_subtotal_that_does_not_add_up_is_rejected`.
+
+## A second round
+
+Another independent model tester found these, also with exit status 0.
+
+| Symptom | Fix |
+|---|---|
+| Without a key, a title of the header's width became the header | The forms of titles count without a key too. Any other row of words above a possible header asks for `--header-row`. |
+| `12.000` beside `250` was stored as 12 | It asks for `--decimal-separator`. `test_decimal_comma_of_another_column_makes_points_ambiguous` had asserted that misreading, and now asserts the refusal. |
+| `Lima \| 6` had the key `Lima ` | Spaces before a separator are removed if the header has them |
+| `Total,11,#DIV/0!`, `3,Total,11` and a last row `,11` were stored | Each is a total. One without a label must be the exact sum. |
+| The files that a killed Spark stream had not committed were imported twice | Its log selects the files |

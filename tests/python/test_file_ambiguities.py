@@ -105,7 +105,10 @@ def test_decimal_comma_of_another_column_makes_points_ambiguous(tmp_path, delimi
     with pytest.raises(nyala.InvalidArgument, match=r"--decimal-sep.*--column price:string"):
         read_quantities(text, column_types)
     assert read_quantities(text, column_types, decimal_separator=",") == [1000, 500]
-    assert read_quantities(text, column_types | {"price": pa.string()}) == [1, 500]
+    text_types = column_types | {"price": pa.string()}
+    with pytest.raises(nyala.InvalidArgument, match=r"'quantity'.*--decimal-separator"):
+        read_quantities(text, text_types)
+    assert read_quantities(text.replace("500", "500.000"), text_types) == [1, 500]
     assert read_quantities(text.replace("500", "2.0"), column_types) == [1, 2]
 
 

@@ -60,6 +60,17 @@ def test_partition_column_must_fit_the_table(tmp_path):
         read_path(tmp_path, schema.append(pa.field("year", pa.int32())))
 
 
+def test_uncommitted_files_of_a_spark_stream_are_left_out(tmp_path):
+    (tmp_path / "_spark_metadata").mkdir()
+    (tmp_path / "day=1").mkdir()
+    paths = [tmp_path / "day=1" / f"part-{index}.csv" for index in range(3)]
+    for path, log_name in zip(paths, ["9.compact", "10", ".11.tmp"], strict=True):
+        path.write_text("id\n1\n")
+        entry = f'v1\n{{"path":"file:///moved/day=1/{path.name}","action":"add"}}'
+        (tmp_path / "_spark_metadata" / log_name).write_text(entry)
+    assert list_data_files(tmp_path) == paths[:2]
+
+
 def test_directory_without_plain_files_is_refused(tmp_path):
     with pytest.raises(nyala.InvalidArgument, match="no data files"):
         list_data_files(tmp_path)

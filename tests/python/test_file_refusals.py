@@ -147,6 +147,37 @@ def test_header_with_a_year_or_a_date_needs_no_option(read_csv, header):
 )
 def test_title_needs_no_option(read_csv, title):
     assert read_csv(f"{title}id,count\n1,5\n2,6\n") == ([(1, 5), (2, 6)], {})
+    rows, _ = read_csv(f"{title}id,count\n1,5\n2,6\n", GENERATED_KEY)
+    assert [row[:2] for row in rows] == [(1, 5), (2, 6)]
+
+
+def test_row_that_may_be_a_title_needs_the_header_row_without_a_key(read_csv):
+    with pytest.raises(nyala.InvalidArgument, match=r"title above the header in row 2"):
+        read_csv("Stock,January\ncity,kg\nLima,6\nOslo,5\n", GENERATED_KEY)
+
+
+@pytest.mark.parametrize("quoting", [None, "backslash"])
+def test_padding_before_a_separator_is_removed(read_csv, quoting):
+    text = 'id     | kg | note\nLima   | 6  | a b  \n"A | " | 5  | c\n'
+    assert read_csv(text, quoting=quoting) == ([("Lima", 6, "a b"), ("A | ", 5, "c")], {})
+
+
+@pytest.mark.parametrize("column_type", [pa.int64(), pa.float64()])
+def test_three_zeros_beside_a_whole_number_need_the_separator(read_csv, column_type):
+    text, types = "id\tkg\nLima\t12.000\nOslo\t250\n", {"kg": column_type}
+    with pytest.raises(nyala.InvalidArgument, match="--decimal-separator"):
+        read_csv(text, column_types=types)
+    assert read_csv(text, column_types=types, decimal_separator=",")[0][0] == ("Lima", 12000)
+
+
+@pytest.mark.parametrize("total_row", [",Total,11,#DIV/0!", "3,Total,11,", ",,11,3"])
+def test_total_in_another_layout_is_no_data(read_csv, total_row):
+    text = f"id,city,kg,rate\n1,Lima,6,1\n2,Oslo,5,2\n{total_row}\n"
+    rows, rejections = read_csv(text, GENERATED_KEY)
+    assert len(rows) == 2 and "--total-rows" in rejections[4]
+    rows, rejections = read_csv(text, GENERATED_KEY, total_rows="skip")
+    assert (len(rows), rejections) == (2, {})
+    assert len(read_csv(text.replace(total_row, ",,12,3"), GENERATED_KEY)[0]) == 3
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,7 @@
 """Finds the header row of a CSV file, which also determines the delimiter."""
 
 import csv
+import functools
 import io
 import itertools
 import re
@@ -43,6 +44,10 @@ class Header(NamedTuple):
     def quotes_every_name(self) -> bool:
         delimiter = re.escape(self.delimiter)
         return bool(re.fullmatch(rf'(?:"[^"]*"(?:{delimiter} *)?)+\s*', self.text))
+
+    def is_aligned(self) -> bool:
+        """Whether spaces surround every delimiter, as in "id | name"."""
+        return self.is_padded and len(self.names) - 1 <= self.text.count(f" {self.delimiter} ")
 
     def count_words(self) -> int:
         return sum(bool(re.search(r"[^\W\d]", name)) for name in self.names)
@@ -103,19 +108,21 @@ def _may_be_below_header(header: Header, rows: list[Header]) -> bool:
         has_index_column = not row.names[0] and header.names[0].isdigit() if row.names else False
         return len(row.names) == width < 2 * (row.count_names() + has_index_column)
 
-    def is_title(row: Header) -> bool:
-        is_prose = row.is_padded and not header.is_padded
-        following_rows = rows[row.row_number : header.row_number]
-        is_separated = not all(each.count_names() for each in following_rows)
-        has_number = row.count_words() < row.count_names()
-        return is_prose or row.names[0].endswith(":") or (is_separated and has_number)
-
+    is_title = functools.partial(_is_title, header=header, rows=rows)
     full_rows = list(filter(is_full, rows_above))
     if len(rows_above) > 1 and full_rows[-2:] == rows_above[-2:]:
         return True
     if not _has_name_above_digits(header, rows):
         return any(row is rows_above[-1] or not is_title(row) for row in full_rows)
     return not all(map(is_title, full_rows))
+
+
+def _is_title(row: Header, header: Header, rows: list[Header]) -> bool:
+    is_prose = row.is_padded and not header.is_padded
+    following_rows = rows[row.row_number : header.row_number]
+    is_separated = not all(each.count_names() for each in following_rows)
+    has_number = row.count_words() < row.count_names()
+    return is_prose or row.names[0].endswith(":") or (is_separated and has_number)
 
 
 def _may_continue_single_column(
@@ -181,10 +188,41 @@ def find_header_by_width(text: str, options: ReadOptions) -> Header | None:
     ]
     first_row_number = min((each.row_number for each in headers), default=0)
     header = _select_delimiter([each for each in headers if each.row_number == first_row_number])
-    if header is not None:
-        _check_row_above(header, rows_by_delimiter[header.delimiter])
-        _check_value_names(header, rows_by_delimiter[header.delimiter])
+    if header is None:
+        return None
+    rows = rows_by_delimiter[header.delimiter]
+    if (lower_header := _find_header_below_titles(header, rows)) is not None:
+        return lower_header
+    _check_row_above(header, rows)
+    _check_value_names(header, rows)
     return header
+
+
+def _find_header_below_titles(first_row: Header, rows: list[Header]) -> Header | None:
+    """Returns a later row of distinct words, with a name above digits, that only titles precede.
+
+    Raises AmbiguousText if it directly follows a `first_row` that may be the header too.
+    """
+    full_rows = [
+        row
+        for row in rows[first_row.row_number - 1 :]
+        if len(row.names) == len(first_row.names) < 2 * row.count_names()
+    ]
+    for index, row in enumerate(full_rows[1:], 1):
+        is_header = (
+            len(set(row.names)) == len(row.names) == row.count_words()
+            and not re.search(r"\d", "".join(row.names))
+            and list(map(normalize_name, row.names)) != list(map(normalize_name, first_row.names))
+            and _has_name_above_digits(row, rows)
+        )
+        if is_header and all(_is_title(each, row, rows) for each in full_rows[:index]):
+            return row
+        if is_header and index == 1:
+            raise AmbiguousText(
+                f"row {first_row.row_number} may be the header, or a title above the header in row "
+                f"{row.row_number}; pass --header-row with the number of the header"
+            )
+    return None
 
 
 def _select_delimiter(readings: list[Header]) -> Header | None:

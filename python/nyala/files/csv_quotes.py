@@ -38,6 +38,15 @@ def normalize_cells(data: bytes, delimiter: str, quoting: str | None, is_padded:
     return re.sub(rb"%b(%b)?" % (cell_start, BACKSLASH_QUOTED_CELL), unescape_cell, data)
 
 
+def remove_trailing_padding(data: bytes, delimiter: str, quoting: str | None) -> bytes:
+    """Removes the spaces before each delimiter and line break, except in quoted cells."""
+    quoted_cell = {"none": b"(?!)", "backslash": BACKSLASH_QUOTED_CELL}.get(
+        quoting or "", QUOTED_CELL
+    )
+    pattern = rb"(%b)|(?<! ) +(?=%b|[\r\n]|\Z)" % (quoted_cell, _escape_delimiter(delimiter))
+    return re.sub(pattern, rb"\1", data)
+
+
 def mask_literal_quotes(data: bytes, quoting: str | None) -> bytes:
     """Replaces the quotes that `quoting` makes plain text with `_`, and keeps all offsets."""
     if quoting == "none":

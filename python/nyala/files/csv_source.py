@@ -35,6 +35,7 @@ from nyala.files.csv_quotes import (
     mask_literal_quotes,
     normalize_cells,
     quotes_all_text,
+    remove_trailing_padding,
 )
 from nyala.files.formatting import escape_formulas, is_unquoted_in_csv, unescape_formulas
 from nyala.files.partitions import parse_partition_texts
@@ -48,6 +49,7 @@ from nyala.files.total_rows import (
     classify_candidates,
     confirm_by_layout,
     find_candidates,
+    find_unlabeled_total,
 )
 from nyala.files.type_inference import PossibleTypes, list_possible_types
 
@@ -210,6 +212,8 @@ class CsvSource(Source):
     def _prepare_block(self, data: bytes) -> bytes:
         """Returns `data` as pyarrow parses it. Raises InvalidArgument for malformed quoting."""
         header, quoting = self._header, self.options.quoting
+        if header.is_aligned():
+            data = remove_trailing_padding(data, header.delimiter, quoting)
         data = normalize_cells(data, header.delimiter, quoting, header.is_padded)
         if quoting != "none" and (cell := find_malformed_cell(data, header.delimiter)):
             raise InvalidArgument(
@@ -230,6 +234,8 @@ class CsvSource(Source):
             )
             if self.options.total_rows != "keep":
                 self._remove_total_rows(chunk, block_index, read_previous_batch, next_block is None)
+                if next_block is None:
+                    self._remove_unlabeled_total(chunk, read_previous_batch)
             if self.options.repeated_headers != "keep":
                 self._remove_repeated_headers(chunk, read_previous_batch)
             return function(chunk), row_count
@@ -344,6 +350,21 @@ class CsvSource(Source):
             chunk.rejections.append(Rejection(chunk.positions[index], message))
         chunk.add_notice(SKIPPED_TOTAL_NOTICE, skipped_indexes)
         chunk.remove_rows(skipped_indexes + rejected_indexes)
+
+    def _remove_unlabeled_total(self, chunk: Chunk, read_previous_batch: ReadBatch) -> None:
+        batches = map(self._parse_batch, self._read_data_blocks())
+        index = find_unlabeled_total(chunk.batch.select(self._names), read_previous_batch, batches)
+        if index is None:
+            return
+        if self.options.total_rows == "skip":
+            chunk.add_notice(SKIPPED_TOTAL_NOTICE, [index])
+            chunk.remove_rows([index])
+            return
+        message = (
+            "it is the sum of the rows above; pass --total-rows skip to leave it out, or "
+            "--total-rows keep if it is data"
+        )
+        chunk.reject_rows({index: message})
 
     def _parse_batch(self, block: Block) -> pa.RecordBatch:
         return self._parse_block(*block)[0].batch.select(self._names)

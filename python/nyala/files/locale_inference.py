@@ -110,6 +110,7 @@ class LocaleInference:
             for texts in source.read_texts(name)
         ):
             self._check_no_decimal_comma(source, schema)
+            _check_uniform_padding(source, name)
         return separator
 
     def _check_no_decimal_comma(self, source: TextSource, schema: pa.Schema) -> None:
@@ -230,3 +231,15 @@ def _choose_decimal_separator(parts: Iterator[pa.Array], usual_separator: str) -
             f"{deciding_counts[separator]}; pass --decimal-separator"
         )
     return separator
+
+
+def _check_uniform_padding(source: TextSource, name: str) -> None:
+    """A program that prints 12 as 12.000 does not print 250 without decimals."""
+    if all(
+        any(match_texts(texts, pattern).true_count for texts in source.read_texts(name))
+        for pattern in (r"-?[1-9]\d{0,2}\.000", r"-?[1-9]\d{0,2}")
+    ):
+        raise AmbiguousText(
+            f"the points in column {name!r} of {source.path} may mark decimals or thousands; pass "
+            "--decimal-separator"
+        )

@@ -1,6 +1,7 @@
 """Directories of files, and the columns that Hive-style directory names (region=north) hold."""
 
 import hashlib
+import json
 import os
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -10,6 +11,7 @@ from nyala.errors import InvalidArgument
 
 NULL_PARTITION_TEXT = "__HIVE_DEFAULT_PARTITION__"
 TRANSACTION_LOG_NAMES = ("_delta_log", ".hoodie")
+STREAMING_LOG_NAME = "_spark_metadata"
 
 
 def parse_partition_texts(path: Path) -> dict[str, str | None]:
@@ -53,7 +55,29 @@ def list_data_files(path: Path) -> list[Path]:
     raise InvalidArgument(f"the directory {path} has no data files")
 
 
+def _read_committed_names(log_directory: Path) -> set[str]:
+    """Each batch of a Spark stream has a version line, and then one JSON object for each file."""
+    log_paths = (each for each in log_directory.iterdir() if each.stem.isdigit())
+    try:
+        return {
+            unquote(json.loads(line)["path"].rpartition("/")[2])
+            for path in log_paths
+            for line in path.read_text().splitlines()[1:]
+        }
+    except (ValueError, KeyError) as error:
+        raise InvalidArgument(f"{log_directory} has a malformed entry: {error}") from None
+
+
 def _walk_directory(directory: Path) -> Iterator[Path]:
+    """Omits the files that a failed batch of a Spark stream has left."""
+    paths = _list_visible_files(directory)
+    if not (directory / STREAMING_LOG_NAME).is_dir():
+        return paths
+    committed_names = _read_committed_names(directory / STREAMING_LOG_NAME)
+    return (path for path in paths if path.name in committed_names)
+
+
+def _list_visible_files(directory: Path) -> Iterator[Path]:
     for path in sorted(directory.iterdir()):
         if path.name in TRANSACTION_LOG_NAMES:
             raise InvalidArgument(

@@ -29,7 +29,7 @@ SPREADSHEET_LABEL = f"(?:.* )?{GENERIC_LABEL}"
 CANDIDATE_LABEL = f"(?:.*[- ])?{GENERIC_LABEL}|(?:{LEADING_TOTAL_WORDS}):? .*"
 # Also the label of data, as in "Lump Sum", "General Average" or a list of words.
 COMMON_LABEL = re.compile(r"(?i:.* (?:sum|average))|[a-z]+")
-PLACEHOLDERS = (*NULL_TEXTS, "-", "--", "\u2013", "\u2014")
+PLACEHOLDERS = (*NULL_TEXTS, "-", "--", "\u2013", "\u2014", "#div/0!", "#value!", "#ref!", "#num!")
 # With any currency, sign and separators. A date matches too.
 NUMERIC_CELL = re.compile(r"(?:[A-Z]{3}|kr)?\W*\d[\W\d]*(?:E[+-]\d+|[A-Z]{3}|kr)?")
 # A unit, as in "5 kg" and "3 items", follows a space unless it is an abbreviation.
@@ -65,6 +65,8 @@ def find_candidates(batch: pa.RecordBatch, read_previous_batch: ReadBatch) -> di
     after it may also be a placeholder or a number.
     """
     label_indexes = {0} if len(batch) else set()
+    if batch.num_columns > 2:
+        label_indexes.update(list_true_indexes(match_texts(batch.column(1), GENERIC_LABEL)))
     indexes = pc.indices_nonzero(pa.repeat(True, len(batch)))[1:].cast(pa.int64())
     for column in batch.columns:
         if len(indexes) == 0:
@@ -87,12 +89,44 @@ def find_candidates(batch: pa.RecordBatch, read_previous_batch: ReadBatch) -> di
             for column_index, cell in enumerate(values, label_index + 1)
             if cell.lower() not in PLACEHOLDERS and not QUANTITY_CELL.fullmatch(cell)
         }
+        if label_index == 1 and cells[0].isdigit() and _is_generic(label) and not label.islower():
+            del other_cells[0]  # A column of row numbers may reach the total.
         cells_above = get_cells_above(batch, index, read_previous_batch)
         if _is_metric_name(cells, cells_above, label):
             continue
         if other_cells.items() <= set(enumerate(cells_above)):
             labels_by_index[index] = label
     return labels_by_index
+
+
+def find_unlabeled_total(
+    last_batch: pa.RecordBatch,
+    read_previous_batch: ReadBatch,
+    all_batches: Iterable[pa.RecordBatch],
+) -> int | None:
+    """Returns the index of a file's last row, if its first cell is blank unlike the one above, and
+    its other cells are blank or the sum of at least two rows above."""
+    indexes = pc.indices_nonzero(pc.invert(is_blank(_select_first_cells(last_batch))))
+    if len(indexes) == 0:
+        return None
+    index: int = indexes[-1].as_py()
+    cells = get_cells(last_batch, index)
+    if (
+        cells[0]
+        or not all(map(NUMERIC_CELL.fullmatch, filter(None, cells)))
+        or next(iter(get_cells_above(last_batch, index, read_previous_batch)), "") == ""
+    ):
+        return None
+    values = _get_rows_before(_parse_numbers(last_batch), index + 1, 1)[0]
+    prefix = PrefixSums(0, [ColumnSum()] * len(values))
+    for batch in all_batches:
+        prefix = _add_rows(prefix, _parse_numbers(batch), 0, len(batch))
+    summed_columns = {
+        number_index // 2
+        for number_index, (value, column) in enumerate(zip(values, prefix.sums, strict=True))
+        if value and column.value_count > 2 and math.isclose(2 * value, column.total)
+    }
+    return index if len(summed_columns) == sum(map(bool, cells)) else None
 
 
 def confirm_by_layout(
