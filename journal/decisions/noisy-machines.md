@@ -61,3 +61,16 @@ demotion: the same stalls also filled the bucket of slow time.
 - **Before a loss,** a shorter timeout would trade elections for latency. A pause exceeds 50 ms three times a second, and each failover moves about 95 tablets twice.
 - **On real processes the repair sets the outage,** also without noise: 2,000 replicas are copied in 1.2 s on the cores that serve the load, and each message then waits 10 to 40 ms for a core.
 - **Leaderships still return** to a server 1 s after it has lost them, however often it stalls. A growing backoff would save elections, but load the punctual servers more. It was not built.
+
+## All changes together
+
+Three alternating pairs on a machine of their own, of 72bf648e and b12129ec. The host was contended in the third pair.
+
+| | Before | After | Target |
+|---|---|---|---|
+| Outage with noisy machines, s | 0.34; 0.41; 0.78 | 0.44; 0.55; 0.44 | 0.1 |
+| Its elections | 4,700 to 8,000 | 3,300 to 6,400 | 1,500 |
+| Outage with calm machines, s | 0.22 to 0.23 | 0.22 to 0.23 | 0.05 |
+| Server CPU per row there, us | 99 to 106 | 95 to 99 | 50 |
+
+Witness calls fell to 0.28 of their number, and the write p99 did not improve. **The outage was worse in both clean pairs.** The likely cause is the longer wait of followers while log syncs are slow, but that was not isolated.

@@ -83,3 +83,14 @@ saturated throughout, and the load after the overload was about 70% of what they
 - 32 simulated clients keep a latency of about 1 s at a third of their capacity, as before, since writes that share no batch cost 2.5 times as much there.
 - An overload that ends before the first rejection leaves up to a timeout of writes, which drain in order.
 - A write whose timeout is shorter than one batch takes is still sent, and applied after its timeout.
+
+## On a machine of its own
+
+Two clean alternating pairs of 72bf648e and b12129ec, with 32 clients at 1.5 times the capacity and `--kill`. A third had a contended host.
+
+| | Before | After | Target |
+|---|---|---|---|
+| Goodput, percent | 75; 72 | 65; 63 | 80 |
+| Recovery, s | 17; 17 | 14; 9.5 | 2 |
+
+So this case lost a tenth of its goodput for an earlier recovery, and misses both targets. The change stays, because the first throttle timed out writes in a failover, and three times the capacity recovered in 7 to 21 s.
