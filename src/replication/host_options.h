@@ -76,6 +76,8 @@ struct HostOptions {
   // Checkpoints keep the log below this size and half of `max_log_bytes`, unless a follower lags.
   // It bounds the replay at a start, and the page cache that the log's recycled files occupy.
   uint64_t max_unflushed_log_bytes = 768 * kMiB;
+  // Checkpoints keep the memory that a start needs for the replayed entries at about this size.
+  uint64_t max_replay_bytes = 2 * kGiB;
   // A follower that lags by more than this gets a copy.
   uint64_t max_log_bytes = 4 * kGiB;
   // The number of applied entries whose log locations are kept in memory for lagging followers.

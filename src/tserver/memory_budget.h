@@ -53,6 +53,8 @@ inline void FitToMemoryLimit(TabletServerOptions& options) {
 
   replication::HostOptions& host = options.host;
   lower_to(host.max_retained_entry_count, memory / 10 / kBytesPerRetainedEntry);
+  // A start has no cache and no requests, but fills the memtables while it frees the entries.
+  lower_to(host.max_replay_bytes, memory / 2);
   lower_to(host.peer_window_bytes, memory / 64);
   lower_to(host.copy_chunk_bytes, std::max(memory / 512, 1 * kKiB));
   // The log is on disk, but a server with little memory shares its disk with many others. With

@@ -304,6 +304,7 @@ class AssembledHost final : public Host {
     LogIndex index = position.index;
     for (const raft::Entry& entry : recovered.entries) {
       ++index;
+      replicas_.checkpointer().AddReplayBytes(recovery, EstimateReplayBytes(entry));
       recovery.start_offset = std::min(recovery.start_offset, entry.stored_offset);
       if (entry.type != raft::EntryType::kCommand) continue;
       recovery.last_command_index = index;

@@ -29,6 +29,7 @@ void KeepEntries(RecoveredReplica& replica, LogIndex first_index, LogIndex last_
   entries.erase(entries.begin() + get_position(last_index + 1), entries.end());
   const ptrdiff_t dropped_count = get_position(first_index);
   entries.erase(entries.begin(), entries.begin() + dropped_count);
+  entries.shrink_to_fit();
   replica.first_index += dropped_count;
 }
 

@@ -43,6 +43,12 @@ struct RecoveredServer {
   std::optional<proto::LogSummary> summary;  // The last one.
 };
 
+// The memory that a replay holds for `entry` until it is applied: the payload, its allocation, and
+// a slot in a vector that grows by doubling.
+inline uint64_t EstimateReplayBytes(const raft::Entry& entry) {
+  return entry.stored_size + 32 + 2 * sizeof(raft::Entry);
+}
+
 // Ordered as logs are in an election.
 struct EntryId {
   uint64_t term = 0;

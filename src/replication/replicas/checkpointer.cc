@@ -68,6 +68,7 @@ void Checkpointer::RunRound() {
   const bool is_plan_due = IsPlanDue();
   if (is_plan_due) PlanRelease();
   if (is_plan_due || (has_finished_snapshots && released_offset_ < release_target_)) ReleaseLog();
+  if (IsReplayCheckDue()) LimitReplayBytes();
   StartRequestedSnapshots();
 }
 
@@ -97,7 +98,12 @@ Checkpointer::RunningSnapshot Checkpointer::CapturePosition(HostedReplica& repli
   RunningSnapshot running{++last_snapshot_id_, group.GetAppliedPosition(), end_offset};
   const std::span<const raft::Entry> unapplied =
       group.log().GetEntriesFrom(group.applied_index() + 1);
+  running.covered_replay_bytes = replica.recovery().replay_bytes;
   if (unapplied.empty()) return running;
+  for (const raft::Entry& entry : unapplied) {
+    running.covered_replay_bytes -=
+        std::min(running.covered_replay_bytes, EstimateReplayBytes(entry));
+  }
   running.start_offset = std::ranges::min(unapplied, {}, &raft::Entry::stored_offset).stored_offset;
   if (running.start_offset < release_target_) {
     // Entries that cannot commit, for lack of a majority, must not pin the log.
@@ -155,6 +161,7 @@ void Checkpointer::StoreCheckpoint(HostedReplica& replica, RunningSnapshot runni
   recovery.first_command_offset =
       recovery.last_command_index > running.position.index ? running.start_offset : 0;
   recovery.rewrite_bytes = location.size + running.rewritten_bytes;
+  recovery.replay_bytes -= running.covered_replay_bytes;
   if (recovery.extents != stored.extents) {
     // Until the record is durable, a restart needs the previous checkpoint's extents.
     log_.RunAfterSync([previous = std::exchange(recovery.extents, stored.extents)] {});
@@ -164,7 +171,37 @@ void Checkpointer::StoreCheckpoint(HostedReplica& replica, RunningSnapshot runni
 }
 
 void Checkpointer::OnLogSynced() {
-  if (IsPlanDue()) ScheduleRound();
+  if (IsPlanDue() || IsReplayCheckDue()) ScheduleRound();
+}
+
+bool Checkpointer::IsReplayCheckDue() const {
+  return unchecked_replay_bytes_ > environment_.options.max_replay_bytes / 8;
+}
+
+// A start holds every entry that no checkpoint covers. Neither the memtables nor the log's size
+// bound that memory: an entry may store no row, and a small one takes several times its size.
+void Checkpointer::LimitReplayBytes() {
+  unchecked_replay_bytes_ = 0;
+  std::vector<std::pair<uint64_t, TabletId>> candidates;
+  uint64_t total_bytes = 0;
+  for (const auto& [tablet_id, replica] : replicas_.replicas()) {
+    const auto running = running_.find(tablet_id);
+    const uint64_t byte_count =
+        replica->recovery().replay_bytes -
+        (running != running_.end() ? running->second.covered_replay_bytes : 0);
+    total_bytes += byte_count;
+    candidates.emplace_back(byte_count, tablet_id);
+  }
+  // The rest of the limit is for the entries until the next check, and for running snapshots.
+  const uint64_t target_bytes = environment_.options.max_replay_bytes / 4 * 3;
+  if (total_bytes <= target_bytes) return;
+  std::ranges::sort(candidates, std::greater());
+  for (const auto& [byte_count, tablet_id] : candidates) {
+    if (total_bytes <= target_bytes) break;
+    total_bytes -= byte_count;
+    environment_.runtime.metrics.CountEvent("replay_limit_checkpoints_total");
+    RequestCheckpoint(tablet_id);
+  }
 }
 
 void Checkpointer::ReleaseDamagedLog() {

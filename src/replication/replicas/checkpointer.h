@@ -41,6 +41,12 @@ class Checkpointer {
   // Records `snapshot` as the replica's state at its applied index, for a new or copied replica.
   void StoreInitialCheckpoint(HostedReplica& replica, Snapshot snapshot);
 
+  // Counts an entry that the replica of `recovery` has stored or replayed.
+  void AddReplayBytes(RecoveryState& recovery, uint64_t byte_count) {
+    recovery.replay_bytes += byte_count;
+    unchecked_replay_bytes_ += byte_count;
+  }
+
   void OnLogSynced();
 
   // Releases every record that was appended so far, so that no start has to replay it.
@@ -62,6 +68,7 @@ class Checkpointer {
     raft::SnapshotPosition position;
     wal::LogOffset start_offset = 0;
     uint64_t rewritten_bytes = 0;
+    uint64_t covered_replay_bytes = 0;
     std::vector<Callback> callbacks;
   };
 
@@ -77,6 +84,8 @@ class Checkpointer {
   void StoreFinishedSnapshots();
   RunningSnapshot CapturePosition(HostedReplica& replica);
   void StoreCheckpoint(HostedReplica& replica, RunningSnapshot running, Snapshot snapshot);
+  bool IsReplayCheckDue() const;
+  void LimitReplayBytes();
   bool IsPlanDue() const;
   bool NeedsFullRelease() const;
   void PlanRelease();
@@ -98,6 +107,7 @@ class Checkpointer {
   wal::LogOffset damage_end_offset_ = 0;
   wal::LogOffset forced_offset_ = 0;
   uint64_t rewrite_bytes_ = 0;
+  uint64_t unchecked_replay_bytes_ = 0;  // Added since the last LimitReplayBytes().
 };
 
 }  // namespace nyala::replication

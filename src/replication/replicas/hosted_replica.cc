@@ -588,6 +588,7 @@ void HostedReplica::StoreHardState(raft::HardState hard_state) {
 void HostedReplica::StoreEntry(LogIndex index, raft::Entry& entry) {
   environment_.hybrid_clock.ObserveTimestamp(entry.timestamp);
   dependencies_.log.AppendEntry(tablet_id_, index, group_.commit_index(), entry);
+  replicas_.checkpointer().AddReplayBytes(recovery_, EstimateReplayBytes(entry));
   if (const Term previous_term = group_.log().GetTerm(index - 1); previous_term != entry.term) {
     dependencies_.log.AppendServerRecord(
         MakeTermStartRecord(tablet_id_, index, entry.term, previous_term));

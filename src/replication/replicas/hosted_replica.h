@@ -24,6 +24,7 @@ struct RecoveryState {
   // At or before the first command that no checkpoint covers. Zero if there is none.
   wal::LogOffset first_command_offset = 0;
   LogIndex last_command_index = 0;
+  uint64_t replay_bytes = 0;   // EstimateReplayBytes() of the entries that no checkpoint covers.
   uint64_t rewrite_bytes = 0;  // What moving start_offset forward cost last time.
 };
 
