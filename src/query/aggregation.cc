@@ -51,7 +51,8 @@ class Aggregation final : public RowConsumer {
     if (!status_.ok()) return;
     const GroupedRows& rows = EvaluateGroups(query_, expressions_, groups_);
     size_t state_bytes = 0;
-    for (size_t index = 0; index < accumulators_.size(); ++index) {
+    for (size_t index = 0; index < accumulators_.size() && !expressions_.is_interrupted();
+         ++index) {
       const CompiledAggregate& aggregate = query_.aggregates[index];
       const ExpressionEvaluator::Scope scope(expressions_);
       uint8_t* mask = aggregate.condition ? expressions_.EvaluateCondition(*aggregate.condition)

@@ -48,11 +48,11 @@ bool IsListed(const Matcher& list, Int128 value) {
 }
 
 template <typename T>
-void TestElements(const CompiledExpression& condition, std::span<const T> values,
-                  uint8_t* results) {
+void TestElements(const CompiledExpression& condition, std::span<const T> values, uint8_t* results,
+                  Interrupter& interrupter) {
   if constexpr (std::is_same_v<T, std::string_view>) {
     if (condition.kind == ExpressionKind::kLike)
-      return condition.matcher->pattern.MatchAll(values, results);
+      return condition.matcher->pattern.MatchAll(values, results, interrupter);
   }
   if (condition.predicate == PredicateKind::kIn) {
     std::ranges::transform(values, results,
@@ -65,16 +65,16 @@ void TestElements(const CompiledExpression& condition, std::span<const T> values
 }
 
 NYALA_VECTORIZED const uint8_t* TestRows(const CompiledExpression& condition, const Vector& input,
-                                         schema::ByteBuffer& scratch) {
+                                         schema::ByteBuffer& scratch, Interrupter& interrupter) {
   auto* results = ResizeBuffer<uint8_t>(scratch, input.size() + input.dictionary.size());
   if (input.HasDictionary()) {
     uint8_t* entry_results = results + input.size();
-    TestElements<std::string_view>(condition, input.dictionary, entry_results);
+    TestElements<std::string_view>(condition, input.dictionary, entry_results, interrupter);
     std::ranges::transform(input.codes, results,
                            [=](uint32_t code) { return entry_results[code]; });
   } else {
     VisitElementType(input.kind(), [&]<typename T>(T) {
-      TestElements<T>(condition, {input.GetValues<T>(), input.size()}, results);
+      TestElements<T>(condition, {input.GetValues<T>(), input.size()}, results, interrupter);
     });
   }
   return results;
@@ -113,7 +113,7 @@ NYALA_VECTORIZED void MaskByFlags(const uint8_t* __restrict flags, bool expected
 }  // namespace
 
 void MaskByPredicate(const CompiledExpression& condition, const Vector& input, bool expected,
-                     uint8_t* mask, schema::ByteBuffer& scratch) {
+                     uint8_t* mask, schema::ByteBuffer& scratch, Interrupter& interrupter) {
   const size_t row_count = input.size();
   if (!condition.matcher && !IsComparison(condition.predicate)) {
     return MaskByFlags(input.GetNulls(),
@@ -124,7 +124,7 @@ void MaskByPredicate(const CompiledExpression& condition, const Vector& input, b
     std::fill_n(mask, row_count, 0);
     return;
   }
-  const uint8_t* results = TestRows(condition, input, scratch);
+  const uint8_t* results = TestRows(condition, input, scratch, interrupter);
   if (condition.matcher && condition.matcher->matches_null && expected) {
     for (size_t row = 0; row < row_count; ++row) mask[row] &= input.IsNull(row) ? 1 : results[row];
     return;

@@ -22,8 +22,11 @@ uint8_t* ExpressionEvaluator::CreateMask() {
 }
 
 const Vector& ExpressionEvaluator::EvaluateValue(const CompiledExpression& expression) {
-  if (expression.kind == Kind::kColumn) return inputs_.columns[expression.input_index];
   const TypeKind kind = expression.type.kind;
+  // The size of strings is unknown without a pass over them.
+  const bool is_string = kind == TypeKind::kString || kind == TypeKind::kBinary;
+  interrupter_.AddWork(is_string ? Interrupter::kPollWorkUnits : row_count());
+  if (expression.kind == Kind::kColumn) return inputs_.columns[expression.input_index];
   Vector& output = AcquireSlot().vectors.try_emplace(kind, kind).first->second;
   output.Clear();
   const Scope scope(*this);
@@ -57,6 +60,7 @@ void ExpressionEvaluator::ComputeValue(const CompiledExpression& expression, Vec
       auto* hashes = output.Extend<int64_t>(row_count());
       std::fill_n(hashes, row_count(), 0);
       for (const CompiledExpression& argument : arguments) {
+        if (is_interrupted()) break;
         const Scope scope(*this);
         AddToHashes(EvaluateValue(argument), hashes);
       }
@@ -76,6 +80,7 @@ uint8_t* ExpressionEvaluator::EvaluateCondition(const CompiledExpression& condit
 
 void ExpressionEvaluator::MaskRows(const CompiledExpression& condition, bool expected,
                                    uint8_t* mask) {
+  if (is_interrupted()) std::fill_n(mask, row_count(), 0);
   if (std::memchr(mask, 1, row_count()) == nullptr) return;
   const Scope scope(*this);
   const std::vector<CompiledExpression>& arguments = condition.arguments;
@@ -90,7 +95,8 @@ void ExpressionEvaluator::MaskRows(const CompiledExpression& condition, bool exp
       return;
     case Kind::kPredicate:
     case Kind::kLike:
-      return MaskByPredicate(condition, EvaluateValue(arguments[0]), expected, mask, scratch_);
+      return MaskByPredicate(condition, EvaluateValue(arguments[0]), expected, mask, scratch_,
+                             interrupter_);
     default:
       MaskByComparison(condition, EvaluateValue(arguments[0]), EvaluateValue(arguments[1]),
                        expected, mask, scratch_);

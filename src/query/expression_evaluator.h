@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "query/compiled_expression.h"
+#include "query/interrupter.h"
 #include "query/vector.h"
 
 namespace nyala::query {
@@ -26,7 +27,11 @@ class ExpressionEvaluator {
     const size_t slot_count_;
   };
 
-  explicit ExpressionEvaluator(const Batch& inputs) : inputs_(inputs) {}
+  ExpressionEvaluator(const Batch& inputs, Interrupter& interrupter)
+      : inputs_(inputs), interrupter_(interrupter) {}
+
+  // The results then have their usual sizes, but arbitrary contents.
+  bool is_interrupted() const { return interrupter_.is_interrupted(); }
 
   size_t row_count() const { return inputs_.row_count; }
 
@@ -52,6 +57,7 @@ class ExpressionEvaluator {
   void MaskByAnyArgument(const CompiledExpression& condition, bool expected, uint8_t* mask);
 
   const Batch& inputs_;
+  Interrupter& interrupter_;
   std::vector<std::unique_ptr<Slot>> slots_;
   size_t used_slot_count_ = 0;
   schema::ByteBuffer scratch_;

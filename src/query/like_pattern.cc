@@ -49,6 +49,7 @@ NYALA_VECTORIZED size_t FindLiteral(std::string_view text, std::string_view lite
 
 absl::StatusOr<LikePattern> LikePattern::Parse(std::string_view pattern) {
   LikePattern result;
+  result.pattern_bytes_ = pattern.size();
   std::vector<Segment>& segments = result.segments_;
   segments.emplace_back();
   for (size_t index = 0; index < pattern.size(); ++index) {
@@ -98,8 +99,9 @@ size_t LikePattern::MatchSuffix(const Segment& segment, std::string_view text) {
   return text.size();
 }
 
-size_t LikePattern::FindFirstMatch(const Segment& segment, std::string_view text, size_t offset) {
-  for (; offset < text.size(); ++offset) {
+size_t LikePattern::FindFirstMatch(const Segment& segment, std::string_view text, size_t offset,
+                                   Interrupter& interrupter) const {
+  for (; offset < text.size() && !interrupter.AddWork(pattern_bytes_); ++offset) {
     if (segment[0].wildcard_count == 0) {
       offset = FindLiteral(text, segment[0].literal, offset);
       if (offset == kNoMatch) break;
@@ -111,18 +113,21 @@ size_t LikePattern::FindFirstMatch(const Segment& segment, std::string_view text
   return kNoMatch;
 }
 
-bool LikePattern::Matches(std::string_view text) const {
+bool LikePattern::Matches(std::string_view text, Interrupter& interrupter) const {
+  if (interrupter.AddWork(text.size())) return false;
   size_t offset = MatchForward(segments_.front(), text, 0);
   if (segments_.size() == 1) return offset == text.size();
   for (size_t index = 1; offset != kNoMatch && index + 1 < segments_.size(); ++index) {
-    offset = FindFirstMatch(segments_[index], text, offset);
+    offset = FindFirstMatch(segments_[index], text, offset, interrupter);
   }
   return offset != kNoMatch && MatchSuffix(segments_.back(), text.substr(offset)) != kNoMatch;
 }
 
-void LikePattern::MatchAll(std::span<const std::string_view> texts, uint8_t* matches) const {
+void LikePattern::MatchAll(std::span<const std::string_view> texts, uint8_t* matches,
+                           Interrupter& interrupter) const {
   if (longest_inner_literal_.empty()) {
-    std::ranges::transform(texts, matches, [this](std::string_view text) { return Matches(text); });
+    std::ranges::transform(texts, matches,
+                           [&](std::string_view text) { return Matches(text, interrupter); });
     return;
   }
   const bool is_substring_test = segments_.size() == 3 && segments_[0].empty() &&
@@ -140,7 +145,7 @@ void LikePattern::MatchAll(std::span<const std::string_view> texts, uint8_t* mat
       const char* match = joined.data() + offset;
       while (get_end(index) <= match) ++index;
       matches[index] = match + longest_inner_literal_.size() <= get_end(index) &&
-                       (is_substring_test || Matches(texts[index]));
+                       (is_substring_test || Matches(texts[index], interrupter));
       offset = get_end(index) - joined.data();
     }
   }

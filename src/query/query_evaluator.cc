@@ -51,9 +51,11 @@ std::unique_ptr<RowConsumer> CreateConsumer(const CompiledQuery& query,
 
 }  // namespace
 
-QueryEvaluator::QueryEvaluator(const CompiledQuery& query, size_t max_repeated_bytes)
+QueryEvaluator::QueryEvaluator(const CompiledQuery& query, size_t max_repeated_bytes,
+                               std::function<bool()> should_stop)
     : query_(query),
       inputs_(query.input_kinds),
+      interrupter_(std::move(should_stop)),
       consumer_(CreateConsumer(query, expressions_, max_repeated_bytes)),
       max_repeated_bytes_(max_repeated_bytes) {
   for (const CompiledExpression& column : query.columns) repeated_columns_.push_back(&column);
@@ -70,6 +72,10 @@ RowIndexes QueryEvaluator::SelectRows(size_t row_count) {
 }
 
 std::optional<RowIndexes> QueryEvaluator::ApplyFilters(size_t row_count) {
+  if (is_interrupted()) {
+    inputs_.Clear();
+    return RowIndexes();
+  }
   inputs_.row_count = row_count;
   const ExpressionEvaluator::Scope scope(expressions_);
   std::optional<RowIndexes> matching_rows;
@@ -119,7 +125,7 @@ void QueryEvaluator::AddRows(size_t row_count) {
     AddRows(kMaxCountedRowCount);
   if (inputs_.row_count == 0 && row_count != 0) ApplyFilters(row_count);
   const ExpressionEvaluator::Scope scope(expressions_);
-  if (inputs_.row_count != 0 && status_.ok()) {
+  if (inputs_.row_count != 0 && status_.ok() && !is_interrupted()) {
     status_ = CheckRepeatedColumns();
     if (status_.ok()) consumer_->AddRows();
   }
@@ -140,6 +146,7 @@ size_t QueryEvaluator::GetByteCount() const {
 }
 
 absl::StatusOr<Batch> QueryEvaluator::Finish() {
+  if (is_interrupted()) return absl::AbortedError("the query was interrupted");
   NYALA_RETURN_IF_ERROR(status_);
   return consumer_->Finish();
 }

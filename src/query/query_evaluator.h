@@ -1,6 +1,7 @@
 // Builds one partial result of a query from batches of rows.
 #pragma once
 
+#include <functional>
 #include <limits>
 #include <memory>
 #include <vector>
@@ -20,8 +21,10 @@ class QueryEvaluator {
   // `query` outlives this object. If more than four aggregates copy one string or binary column,
   // and the aggregates' states exceed `max_repeated_bytes`, Finish() gives InvalidArgument.
   // Likewise for the result's other columns, such as group keys, and their longest values.
+  // Once `should_stop` has returned true, no row is evaluated, and Finish() gives Aborted.
   explicit QueryEvaluator(const CompiledQuery& query,
-                          size_t max_repeated_bytes = std::numeric_limits<size_t>::max());
+                          size_t max_repeated_bytes = std::numeric_limits<size_t>::max(),
+                          std::function<bool()> should_stop = nullptr);
   QueryEvaluator(const QueryEvaluator&) = delete;
   QueryEvaluator& operator=(const QueryEvaluator&) = delete;
   ~QueryEvaluator();
@@ -38,6 +41,8 @@ class QueryEvaluator {
   // About the memory that the result so far takes, and at least its encoded size.
   size_t GetByteCount() const;
 
+  bool is_interrupted() const { return interrupter_.is_interrupted(); }
+
   // The last call. The result may refer to this object's strings.
   absl::StatusOr<Batch> Finish();
 
@@ -49,7 +54,8 @@ class QueryEvaluator {
 
   const CompiledQuery& query_;
   Batch inputs_;  // Its row count is 0 until the filters have run.
-  ExpressionEvaluator expressions_{inputs_};
+  Interrupter interrupter_;
+  ExpressionEvaluator expressions_{inputs_, interrupter_};
   std::unique_ptr<RowConsumer> consumer_;
   const size_t max_repeated_bytes_;
   std::vector<const CompiledExpression*> repeated_columns_;

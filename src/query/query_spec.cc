@@ -80,6 +80,12 @@ struct Decoder {
     ReadAll(node.kind, node.arguments, node.values, node.column, node.predicate, node.type.kind,
             node.type.precision, node.type.scale, node.type.time_zone);
     --depth;
+    // Each wildcard of a compiled pattern takes about as much memory as a value.
+    if (node.kind != ExpressionKind::kLike || node.values.empty()) return;
+    if (const auto* pattern = std::get_if<std::string>(&node.values.front())) {
+      value_count += std::ranges::count(*pattern, '%') + std::ranges::count(*pattern, '_');
+      CheckLimit(value_count <= kMaxValueCount);
+    }
   }
   void Read(GroupKey& key) { ReadAll(key.name, key.expression); }
   void Read(Aggregate& aggregate) {
@@ -124,8 +130,8 @@ struct Decoder {
 absl::Status MakeQueryLimitError() {
   return absl::InvalidArgumentError(absl::StrCat(
       "a query has at most ", schema::kMaxColumnCount, " aggregates or sort keys, ",
-      kMaxGroupKeyCount, " group keys, ", kMaxValueCount, " values, and ", kMaxExpressionCount,
-      " expressions, nested at most ", kMaxExpressionDepth, " deep"));
+      kMaxGroupKeyCount, " group keys, ", kMaxValueCount, " values and LIKE wildcards, and ",
+      kMaxExpressionCount, " expressions, nested at most ", kMaxExpressionDepth, " deep"));
 }
 
 std::string QuerySpec::Encode() const {

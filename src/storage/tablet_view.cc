@@ -57,6 +57,7 @@ ScanContext MakeScanContext(Timestamp timestamp, const ScanPageRequest& request,
   const CompiledScan& scan = request.scan;
   ScanContext context{timestamp, scan.projection, scan.filters,
                       std::max<std::string_view>(request.start_key, scan.key_range.lower), sink};
+  if (request.should_end_page) context.should_end_page = &request.should_end_page;
   if (scan.deletion_start != 0) {
     context.change_start = scan.deletion_start;
     context.selects_only_tombstones = true;
@@ -151,13 +152,15 @@ void TabletView::PrefetchForScan(int depth) const {
   for (const SegmentRef& segment : segments) PrefetchBytes(segment.get(), sizeof(Segment));
 }
 
-absl::StatusOr<RowChecksum> TabletView::ComputeRowChecksum(const schema::Schema& schema) const {
+absl::StatusOr<RowChecksum> TabletView::ComputeRowChecksum(
+    const schema::Schema& schema, const std::function<bool()>& should_stop) const {
   const std::shared_ptr<const TabletContents> contents = GetContents();
   std::vector<const schema::Column*> projection;
   for (const schema::Column& column : schema.columns()) projection.push_back(&column);
   VectorSink sink(projection, false);
   RowChecksum result;
   for (std::optional<std::string> start_key = ""; start_key; sink.Clear()) {
+    if (should_stop && should_stop()) return absl::AbortedError("the checksum was interrupted");
     ScanContext context{timestamp_, projection, {}, *start_key, sink};
     NYALA_ASSIGN_OR_RETURN(
         start_key,

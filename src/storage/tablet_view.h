@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <memory>
 #include <optional>
@@ -34,6 +35,8 @@ struct ScanPageRequest {
   uint64_t max_bytes = 0;      // Soft. A page always makes progress.
   bool is_ordered = false;     // Whether rows are returned in key order.
   std::string_view end_key;    // Exclusive. Empty is unbounded.
+  // Unless it is null, it is polled between blocks, and the page ends once it returns true.
+  std::function<bool()> should_end_page = nullptr;
 };
 
 // Which values a lookup reads. For any other row that exists, it returns an empty string.
@@ -85,8 +88,10 @@ class TabletView {
   static constexpr int kPrefetchDepthCount = 5;
   void PrefetchForScan(int depth) const;
 
-  // Digests all rows as read through `schema`. The result depends only on their cells.
-  absl::StatusOr<RowChecksum> ComputeRowChecksum(const schema::Schema& schema) const;
+  // Digests all rows as read through `schema`. The result depends only on their cells. Gives
+  // Aborted once `should_stop`, which may be null, returns true.
+  absl::StatusOr<RowChecksum> ComputeRowChecksum(
+      const schema::Schema& schema, const std::function<bool()>& should_stop = nullptr) const;
 
  private:
   std::shared_ptr<const TabletContents> GetContents() const;

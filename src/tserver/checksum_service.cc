@@ -138,10 +138,11 @@ class ChecksumCall : public std::enable_shared_from_this<ChecksumCall> {
     queue_.erase(queue_.begin(), end);
     ComputeOnWorker(
         context_.runtime.scheduler, SchedulingGroup::kVerification,
-        [replicas] {
+        [replicas, &clock = context_.runtime.clock, deadline = deadline_] {
+          const auto is_expired = [&] { return clock.GetMonotonicTime() > deadline; };
           Checksums checksums;
           for (const ReadyReplica& replica : *replicas) {
-            checksums.push_back(replica.view.ComputeRowChecksum(*replica.schema));
+            checksums.push_back(replica.view.ComputeRowChecksum(*replica.schema, is_expired));
           }
           return checksums;
         },
@@ -151,6 +152,8 @@ class ChecksumCall : public std::enable_shared_from_this<ChecksumCall> {
   }
 
   void FinishTask(const std::vector<ReadyReplica>& replicas, const Checksums& checksums) {
+    // As in StartTask(), the caller has given up.
+    if (context_.runtime.clock.GetMonotonicTime() > deadline_) return;
     uint64_t row_count = 0;
     for (size_t index = 0; index < replicas.size(); ++index) {
       if (checksums[index].ok()) {

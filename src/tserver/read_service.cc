@@ -125,7 +125,8 @@ class GetCall : public TabletCall<proto::GetResponse> {
   }
 
  private:
-  using Outcome = std::variant<RowReader::Values, proto::TabletError>;
+  // std::monostate stands for a lookup that has passed the deadline.
+  using Outcome = std::variant<RowReader::Values, proto::TabletError, std::monostate>;
   using OutcomeCallback = absl::AnyInvocable<void(Outcome)>;
 
   // A read that overlaps its confirmation round. It is as valid as one after the round if it
@@ -275,6 +276,7 @@ class GetCall : public TabletCall<proto::GetResponse> {
                                                absl::StatusOr<RowReader::Values> stored) mutable {
           reservation.reset();
           if (absl::IsResourceExhausted(stored.status())) return on_done(MakeRowsOverloadedError());
+          if (absl::IsDeadlineExceeded(stored.status())) return on_done(std::monostate());
           if (!stored.ok()) return on_done(MakeStorageError(stored.status()));
           for (size_t index = 0; index < indexes.size(); ++index) {
             std::optional<std::string>& value = (*stored)[index];
@@ -284,7 +286,7 @@ class GetCall : public TabletCall<proto::GetResponse> {
           }
           on_done(std::move(values));
         },
-        budgets_.lookups);
+        budgets_.lookups, deadline());
   }
 
   // A ready leader has at least the entries that this replica had applied before the delay.
@@ -307,6 +309,10 @@ class GetCall : public TabletCall<proto::GetResponse> {
   }
 
   void AddOutcome(int read_index, Outcome outcome) {
+    // A client that still waits must raise its timeout, or it would repeat the lookup without end.
+    if (std::holds_alternative<std::monostate>(outcome)) {
+      return RespondWithError(absl::DeadlineExceededError("the keys were not looked up in time"));
+    }
     if (auto* error = std::get_if<proto::TabletError>(&outcome)) {
       return AddError(read_index, std::move(*error));
     }

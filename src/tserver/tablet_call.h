@@ -90,6 +90,9 @@ class TabletCall : public std::enable_shared_from_this<TabletCall<Response>> {
     call_->SendResponse(std::move(response), /*is_last=*/remaining_count_ == 0);
   }
 
+  // Ends the call. Later results are dropped.
+  void RespondWithError(const absl::Status& status) { call_->RespondWithError(status); }
+
   void SetServerFields(Response& response) {
     if constexpr (requires { response.server_timestamp(); }) {
       response.set_server_timestamp(server_.GetHybridClock().GetTimestamp());

@@ -1,6 +1,7 @@
 // One segment or memtable, as a scan sees it.
 #pragma once
 
+#include <functional>
 #include <limits>
 #include <string_view>
 #include <vector>
@@ -64,6 +65,7 @@ struct ScanContext {
   bool selects_every_change = false;
   // Selects instead the tombstones that are the last version of their key at `timestamp`.
   bool selects_only_tombstones = false;
+  const std::function<bool()>* should_end_page = nullptr;  // See ScanPageRequest.
   uint64_t examined_row_count = 0;
   uint64_t max_sink_bytes = std::numeric_limits<uint64_t>::max();
   bool has_overflowed = false;   // The sink's contents are then incomplete.

@@ -81,7 +81,8 @@ absl::StatusOr<std::optional<std::string>> ScanSources(Sources& sources, ScanCon
     if (sources.empty()) break;
     const size_t byte_count = context.sink.GetByteCount();
     if (byte_count < limits.max_bytes && context.examined_row_count < limits.max_row_count &&
-        context.sink.GetTime() < limits.deadline) {
+        context.sink.GetTime() < limits.deadline &&
+        (context.should_end_page == nullptr || !(*context.should_end_page)())) {
       if (byte_count >= kMinSampleBytes && !std::exchange(is_output_reserved, true)) {
         ReserveOutput(context, limits);
       }
@@ -193,7 +194,8 @@ absl::StatusOr<std::optional<std::string>> ScanFewerRows(const TabletContents& c
                           key_sink,
                           context.change_start,
                           context.selects_every_change,
-                          context.selects_only_tombstones};
+                          context.selects_only_tombstones,
+                          context.should_end_page};
   NYALA_ASSIGN_OR_RETURN(std::optional<std::string> next_key,
                          TryScanKeyRange(contents, key_context, end_key, 1));
   const VectorSink& keys = key_sink.rows();

@@ -16,6 +16,7 @@
 
 namespace nyala::tserver {
 
+class CostlyScanQueue;
 struct QueryMemory;
 
 struct Page {
@@ -42,9 +43,17 @@ struct PageReaderContext {
     return {{scan_index}, request.scans(scan_index).start_key()};
   }
 
+  // Whether nobody awaits the results.
+  bool IsAbandoned() const { return *is_cancelled || runtime.clock.GetMonotonicTime() > deadline; }
+
   const Runtime& runtime;
   const proto::ScanRequest request;
   const std::shared_ptr<PreparedScan> prepared;
+  const MonotonicTime deadline;
+  const std::shared_ptr<const std::atomic<bool>> is_cancelled;
+  const uint64_t scan_id;
+  const bool is_costly;  // Whether the request's tasks run in the CostlyScanQueue.
+  std::atomic<bool> has_abandoned_page = false;
   int64_t max_page_bytes = 0;
   std::atomic<int64_t> remaining_bytes = 0;  // For all results together.
 };
@@ -63,7 +72,8 @@ class PageReader {
 
 std::unique_ptr<PageReader> CreateRowPageReader(PageReaderContext& context);
 std::unique_ptr<PageReader> CreateQueryPageReader(PageReaderContext& context,
-                                                  std::shared_ptr<QueryMemory> memory);
+                                                  std::shared_ptr<QueryMemory> memory,
+                                                  CostlyScanQueue& costly_scans);
 
 // Called before the page at `index` is read.
 void PrefetchNextPages(std::span<const Page> pages, size_t index);

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "query/batch_conversion.h"
+#include "tserver/scan/costly_scan_queue.h"
 #include "tserver/scan/page_reader.h"
 #include "tserver/scan/query_sink.h"
 
@@ -13,6 +14,8 @@ namespace {
 // A request starts no tablet later than this after its first. That bounds its silence, the work
 // that a failure loses, and the wait of other scans.
 constexpr Duration kTimeSlice = 500ms;
+// A page that computes for longer cannot end between blocks in time. See CostlyScanQueue.
+constexpr Duration kMaxPageComputeTime = 2s;
 // Of the rows that one ordered page examines.
 constexpr size_t kMaxOrderedInputBytes = 4 * kMiB;
 
@@ -30,11 +33,15 @@ void FinishResult(query::QueryEvaluator& evaluator, PageResult& result) {
 
 class QueryPageReader final : public PageReader {
  public:
-  QueryPageReader(PageReaderContext& context, std::shared_ptr<QueryMemory> memory)
-      : context_(context), memory_(std::move(memory)) {}
+  QueryPageReader(PageReaderContext& context, std::shared_ptr<QueryMemory> memory,
+                  CostlyScanQueue& costly_scans)
+      : context_(context), memory_(std::move(memory)), costly_scans_(costly_scans) {}
 
   void ReadPages(std::span<const Page> pages, PageResultCallback on_result) override {
     Partial partial = TakePartial();
+    // The client's next request for these tablets goes to the queue.
+    if (!context_.is_costly && costly_scans_.IsCostly(context_.scan_id))
+      context_.remaining_bytes = 0;
     for (size_t index = 0; index < pages.size(); ++index) {
       PrefetchNextPages(pages, index);
       if (context_.remaining_bytes > 0 && CheckTimeSlice()) {
@@ -95,14 +102,28 @@ class QueryPageReader final : public PageReader {
     return now < slice_end_;
   }
 
+  bool ShouldInterrupt(Duration compute_time) {
+    if (context_.IsAbandoned()) {
+      context_.has_abandoned_page = true;
+      return true;
+    }
+    if (compute_time < kMaxPageComputeTime) return false;
+    costly_scans_.MarkCostly(context_.scan_id);
+    return !context_.is_costly;
+  }
+
   void ReadPage(const Page& page, Partial& partial, PageResultCallback on_result) {
-    if (!partial.sink)
-      partial.sink = std::make_unique<QuerySink>(GetQuery(), context_.max_page_bytes, memory_,
-                                                 context_.runtime.clock);
+    if (!partial.sink) {
+      partial.sink = std::make_unique<QuerySink>(
+          GetQuery(), context_.max_page_bytes, memory_, context_.runtime.clock,
+          [this](Duration compute_time) { return ShouldInterrupt(compute_time); });
+    }
+    partial.sink->StartPage();
     const size_t clear_count = partial.sink->clear_count();
     ResumeKey resume_key = ScanPage(page, *partial.sink);
     // The rows of one tablet cannot be taken out of a partial result, so the others are read again.
-    if (!resume_key.ok() || partial.sink->clear_count() != clear_count) {
+    const bool is_interrupted = partial.sink->is_interrupted();
+    if (!resume_key.ok() || is_interrupted || partial.sink->clear_count() != clear_count) {
       for (const int scan_index : partial.scan_indexes)
         on_result(context_.MakeUnreadResult(scan_index));
       partial.scan_indexes.clear();
@@ -110,6 +131,12 @@ class QueryPageReader final : public PageReader {
     if (!resume_key.ok()) {
       partial.sink.reset();
       return on_result({{page.scan_index}, std::move(resume_key)});
+    }
+    if (is_interrupted) {
+      context_.runtime.metrics.CountEvent("query_pages_interrupted_total");
+      context_.remaining_bytes = 0;
+      partial.sink.reset();
+      return on_result(context_.MakeUnreadResult(page.scan_index));
     }
     partial.scan_indexes.push_back(page.scan_index);
     if (!resume_key->has_value() && !partial.sink->IsFull() && context_.request.merges_batches())
@@ -120,9 +147,12 @@ class QueryPageReader final : public PageReader {
 
   ResumeKey ScanPage(const Page& page, QuerySink& sink) const {
     const storage::CompiledScan& scan = context_.prepared->scan();
-    storage::ScanPageRequest request{scan, page.start_key,
+    storage::ScanPageRequest request{scan,
+                                     page.start_key,
                                      static_cast<uint64_t>(context_.max_page_bytes),
-                                     context_.request.ordered(), page.end_key};
+                                     context_.request.ordered(),
+                                     page.end_key,
+                                     [&] { return sink.is_interrupted(); }};
     if (!request.is_ordered) return page.view.ScanIntoSink(request, sink);
     std::optional<std::string> resume_key;
     const MonotonicTime deadline = sink.GetTime() + kTimeSlice;
@@ -132,7 +162,7 @@ class QueryPageReader final : public PageReader {
       const size_t byte_count = builder.GetByteCount();
       sink.evaluator().AddBatch(query::JoinPieces(builder.Finish(), scan.projected_types));
       input_bytes += byte_count;
-      if (!resume_key || sink.IsFull() || byte_count < request.max_bytes ||
+      if (!resume_key || sink.IsFull() || sink.is_interrupted() || byte_count < request.max_bytes ||
           input_bytes >= kMaxOrderedInputBytes || sink.GetTime() >= deadline)
         return resume_key;
     }
@@ -154,6 +184,7 @@ class QueryPageReader final : public PageReader {
 
   PageReaderContext& context_;
   const std::shared_ptr<QueryMemory> memory_;
+  CostlyScanQueue& costly_scans_;
   std::once_flag slice_once_;
   MonotonicTime slice_end_;
   std::mutex mutex_;
@@ -163,8 +194,9 @@ class QueryPageReader final : public PageReader {
 }  // namespace
 
 std::unique_ptr<PageReader> CreateQueryPageReader(PageReaderContext& context,
-                                                  std::shared_ptr<QueryMemory> memory) {
-  return std::make_unique<QueryPageReader>(context, std::move(memory));
+                                                  std::shared_ptr<QueryMemory> memory,
+                                                  CostlyScanQueue& costly_scans) {
+  return std::make_unique<QueryPageReader>(context, std::move(memory), costly_scans);
 }
 
 }  // namespace nyala::tserver

@@ -15,6 +15,8 @@ using storage::RowSelection;
 
 // A smaller result is not charged, and so is never cut short.
 constexpr int64_t kChargeUnitBytes = 256 * kKiB;
+// A longer time between two polls was mostly spent waiting for the disk or for a core.
+constexpr Duration kMaxComputeTimePerPoll = 20ms;
 
 // Sets each element of `target` to get_element() of that selected row's index in its vector.
 template <typename T, typename GetElement>
@@ -63,21 +65,35 @@ NYALA_VECTORIZED void WidenFloats(std::span<const float> numbers, double* __rest
   std::ranges::copy(numbers, target);
 }
 
-// A page ends only between batches, but a single row can fill every aggregate.
-std::unique_ptr<query::QueryEvaluator> CreateEvaluator(const query::CompiledQuery& query,
-                                                       const QueryMemory& memory) {
-  return std::make_unique<query::QueryEvaluator>(query, 2 * memory.budget_bytes);
-}
-
 }  // namespace
 
 QuerySink::QuerySink(const query::CompiledQuery& query, size_t max_bytes,
-                     std::shared_ptr<QueryMemory> memory, const Clock& clock)
+                     std::shared_ptr<QueryMemory> memory, const Clock& clock,
+                     std::function<bool(Duration)> should_stop)
     : query_(query),
       max_bytes_(max_bytes),
       memory_(std::move(memory)),
       clock_(clock),
-      evaluator_(CreateEvaluator(query, *memory_)) {}
+      should_stop_(std::move(should_stop)),
+      evaluator_(CreateEvaluator()) {}
+
+// A page ends only between batches, but a single row can fill every aggregate.
+std::unique_ptr<query::QueryEvaluator> QuerySink::CreateEvaluator() {
+  return std::make_unique<query::QueryEvaluator>(query_, 2 * memory_->budget_bytes,
+                                                 [this] { return PollInterruption(); });
+}
+
+void QuerySink::StartPage() {
+  poll_time_ = GetTime();
+  compute_time_ = {};
+}
+
+bool QuerySink::PollInterruption() {
+  const MonotonicTime now = GetTime();
+  compute_time_ += std::min(now - std::exchange(poll_time_, now), kMaxComputeTimePerPoll);
+  is_interrupted_ = is_interrupted_ || (should_stop_ && should_stop_(compute_time_));
+  return is_interrupted_;
+}
 
 void QuerySink::AppendCells(size_t column, const ColumnVector& source, RowSelection selection) {
   const size_t count = selection.rows.size();
@@ -140,7 +156,7 @@ size_t QuerySink::GetByteCount() const {
 }
 
 void QuerySink::Clear() {
-  evaluator_ = CreateEvaluator(query_, *memory_);
+  evaluator_ = CreateEvaluator();
   checked_input_count_ = 0;
   is_incomplete_ = false;
   ++clear_count_;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 
 #include "query/query_evaluator.h"
@@ -22,8 +23,10 @@ struct QueryMemory {
 // One sink takes the pages of several tablets in turn.
 class QuerySink final : public storage::RowSink {
  public:
+  // `should_stop` interrupts the evaluator, and gets the time that the page has spent computing.
   QuerySink(const query::CompiledQuery& query, size_t max_bytes,
-            std::shared_ptr<QueryMemory> memory, const Clock& clock);
+            std::shared_ptr<QueryMemory> memory, const Clock& clock,
+            std::function<bool(Duration)> should_stop = nullptr);
   ~QuerySink() override { memory_->used_bytes -= charged_bytes_; }
 
   bool NeedsKeys() const override { return false; }
@@ -41,11 +44,18 @@ class QuerySink final : public storage::RowSink {
 
   MonotonicTime GetTime() const override { return clock_.GetMonotonicTime(); }
 
+  void StartPage();
+
+  // The result is then invalid, and Clear() does not change that.
+  bool is_interrupted() const { return is_interrupted_; }
   bool IsFull() const { return GetByteCount() >= max_bytes_; }
   size_t clear_count() const { return clear_count_; }
   query::QueryEvaluator& evaluator() { return *evaluator_; }
 
  private:
+  std::unique_ptr<query::QueryEvaluator> CreateEvaluator();
+  bool PollInterruption();
+
   // A scan that has overflowed leaves columns out, and later calls Clear().
   bool CheckInputs(size_t first_input, size_t end_input, size_t row_count);
 
@@ -53,6 +63,10 @@ class QuerySink final : public storage::RowSink {
   const size_t max_bytes_;
   const std::shared_ptr<QueryMemory> memory_;
   const Clock& clock_;
+  const std::function<bool(Duration)> should_stop_;
+  MonotonicTime poll_time_;
+  Duration compute_time_{};
+  bool is_interrupted_ = false;
   std::unique_ptr<query::QueryEvaluator> evaluator_;
   size_t checked_input_count_ = 0;
   bool is_incomplete_ = false;

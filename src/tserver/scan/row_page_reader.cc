@@ -13,6 +13,9 @@ constexpr size_t kMaxMergedPageBytes = 64 * kKiB;
 constexpr size_t kMergedBatchBytes = 512 * kKiB;
 constexpr double kMergedRowCountMargin = 1.3;
 constexpr size_t kPrefetchedTabletCount = 8;
+// A filter that matches few large rows fills no page. This is well before a client repeats its
+// request, and long enough to amortize the start of a page on a slow disk.
+constexpr Duration kMaxPageDuration = 2s;
 
 class RowPageReader final : public PageReader {
  public:
@@ -32,13 +35,18 @@ class RowPageReader final : public PageReader {
       PrefetchNextPages(pages, index);
       const Page& page = pages[index];
       const int64_t max_bytes = std::min(context_.remaining_bytes.load(), context_.max_page_bytes);
-      if (max_bytes <= 0) {
+      if (max_bytes <= 0 || context_.IsAbandoned()) {
         on_result(context_.MakeUnreadResult(page.scan_index));
         continue;
       }
-      absl::StatusOr<std::optional<std::string>> resume_key = page.view.ScanPage(
-          {scan, page.start_key, static_cast<uint64_t>(max_bytes), request.ordered(), page.end_key},
-          builder);
+      const auto should_end_page = [this, end_time = context_.runtime.clock.GetMonotonicTime() +
+                                                     kMaxPageDuration] {
+        return *context_.is_cancelled || context_.runtime.clock.GetMonotonicTime() >= end_time;
+      };
+      absl::StatusOr<std::optional<std::string>> resume_key =
+          page.view.ScanPage({scan, page.start_key, static_cast<uint64_t>(max_bytes),
+                              request.ordered(), page.end_key, should_end_page},
+                             builder);
       if (!resume_key.ok()) {
         builder = schema::ColumnBatchBuilder(scan.projected_types);
         on_result({{page.scan_index}, std::move(resume_key)});

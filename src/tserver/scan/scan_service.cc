@@ -9,6 +9,7 @@
 #include "proto/tserver_read.pb.h"
 #include "proto/tserver_scan.pb.h"
 #include "runtime/scheduler.h"
+#include "tserver/scan/costly_scan_queue.h"
 #include "tserver/scan/page_reader.h"
 #include "tserver/scan/query_sink.h"
 #include "tserver/scan/scan_admission.h"
@@ -55,12 +56,14 @@ struct ScanService {
         admission(context.runtime, GetDivisibleBytes(context.options) / 8),
         // A compiled list takes about eight times its encoded size.
         prepared_scans(context.runtime, GetDivisibleBytes(context.options) / 128),
-        query_memory(std::make_shared<QueryMemory>(GetDivisibleBytes(context.options) / 16)) {}
+        query_memory(std::make_shared<QueryMemory>(GetDivisibleBytes(context.options) / 16)),
+        costly_scans(context.runtime.clock) {}
 
   ScanMetrics metrics;
   ScanAdmission admission;
   PreparedScanCache prepared_scans;
   std::shared_ptr<QueryMemory> query_memory;
+  CostlyScanQueue costly_scans;
 };
 
 struct TaskResponse {
@@ -84,13 +87,21 @@ struct ScanTask {
 class ScanCall : public TabletCall<proto::ScanResponse> {
  public:
   ScanCall(ServerContext& context, ScanService& service, proto::ScanRequest request,
-           std::shared_ptr<PreparedScan> prepared, rpc::ServerCallPtr call)
+           std::shared_ptr<PreparedScan> prepared, uint64_t scan_id,
+           std::shared_ptr<const std::atomic<bool>> is_cancelled, rpc::ServerCallPtr call)
       : TabletCall(context, std::move(call), request.scans_size(), request.header()),
         context_(context),
         metrics_(service.metrics),
         admission_(service.admission),
-        shared_{context.runtime, std::move(request), std::move(prepared)},
-        reader_(HasQuery() ? CreateQueryPageReader(shared_, service.query_memory)
+        costly_scans_(service.costly_scans),
+        shared_{context.runtime,
+                std::move(request),
+                std::move(prepared),
+                deadline(),
+                std::move(is_cancelled),
+                scan_id,
+                costly_scans_.IsCostly(scan_id)},
+        reader_(HasQuery() ? CreateQueryPageReader(shared_, service.query_memory, costly_scans_)
                            : CreateRowPageReader(shared_)) {
     const uint64_t limit = context.options.max_scan_response_bytes;
     const auto max_bytes = static_cast<int64_t>(std::min(request_.max_bytes(), limit));
@@ -105,8 +116,7 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
     reserved_bytes_ = max_bytes / (HasQuery() ? kBudgetShareCount : 1);
   }
 
-  void Start(std::shared_ptr<const std::atomic<bool>> is_cancelled) {
-    is_cancelled_ = std::move(is_cancelled);
+  void Start() {
     const std::optional<proto::TabletError> refusal = CheckAdmission();
     for (const auto& scan : request_.scans()) {
       context_.tablets.PrefetchTablet(TabletId(scan.tablet_id()));
@@ -163,7 +173,9 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
       return MakeTabletError(proto::TabletError::TIMESTAMP_IN_FUTURE, status.message());
     }
     if (!shared_.prepared) return MakeOverloadedError("the scan's specification is not cached", {});
-    if (metrics_.queued_tasks.value() < kMaxQueuedTaskCount) return std::nullopt;
+    if (shared_.is_costly ? !costly_scans_.IsFull()
+                          : metrics_.queued_tasks.value() < kMaxQueuedTaskCount)
+      return std::nullopt;
     context_.runtime.metrics.CountEvent("scan_requests_overloaded_total");
     return MakeOverloadedError("too many scans are waiting",
                                context_.runtime.random.AddJitter(100ms));
@@ -234,12 +246,23 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
     ++unfinished_task_count_;
     stored_bytes_ = 0;
     auto task = std::make_shared<ScanTask>(ScanTask{std::exchange(pages_, {})});
+    if (!shared_.is_costly) return AdmitTask(task);
+    costly_scans_.AddTask([self = GetSelf(), task] { self->AdmitTask(task); });
+  }
+
+  void AdmitTask(const std::shared_ptr<ScanTask>& task) {
     metrics_.queued_tasks.Add();
     admission_.AdmitTask(reserved_bytes_, [self = GetSelf(), task] {
       self->SetServerFields(task->message);
-      self->context_.runtime.scheduler.RunOnWorker(
-          SchedulingGroup::kScan, [self, task] { self->ReadPages(*task); },
-          [self, task] { self->FinishTask(*task); });
+      Task work = [self, task] { self->ReadPages(*task); };
+      Task on_done = [self, task] { self->FinishTask(*task); };
+      const Runtime& runtime = self->context_.runtime;
+      if (self->shared_.is_costly) {
+        // Scans may have a single thread, but that queue has at least eight.
+        runtime.executor.RunOnWorker(WorkQueue::kBulkRead, std::move(work), std::move(on_done));
+      } else {
+        runtime.scheduler.RunOnWorker(SchedulingGroup::kScan, std::move(work), std::move(on_done));
+      }
     });
   }
 
@@ -247,17 +270,21 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
     metrics_.queued_tasks.Add(-1);
     metrics_.rows.Add(task.total_row_count);
     metrics_.bytes.Add(task.total_byte_count);
+    // A client that still waits must raise its timeout, or it would repeat the page without end.
+    if (shared_.has_abandoned_page) {
+      RespondWithError(absl::DeadlineExceededError("the query has not ended a page in time"));
+    }
     for (TaskResponse& response : task.responses) {
       admission_.TrackResponse(response.encoded.attachment);
       SendPreparedResponse(std::move(response.encoded), response.tablet_count);
     }
     admission_.FinishTask(reserved_bytes_);
+    if (shared_.is_costly) costly_scans_.FinishTask();
   }
 
   // This method and the next two run on a worker thread.
   void ReadPages(ScanTask& task) {
-    if (context_.runtime.clock.GetMonotonicTime() > deadline() || *is_cancelled_)
-      shared_.remaining_bytes = 0;
+    if (shared_.IsAbandoned()) shared_.remaining_bytes = 0;
     const auto add_result = [&](PageResult result) { AddPageResult(task, std::move(result)); };
     if (const absl::Status& status = shared_.prepared->Compile(); !status.ok()) {
       for (const Page& page : task.pages) add_result({{page.scan_index}, status});
@@ -308,10 +335,10 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
   ServerContext& context_;
   ScanMetrics metrics_;
   ScanAdmission& admission_;
+  CostlyScanQueue& costly_scans_;
   PageReaderContext shared_;
   const proto::ScanRequest& request_ = shared_.request;
   const std::unique_ptr<PageReader> reader_;
-  std::shared_ptr<const std::atomic<bool>> is_cancelled_;
 
   int64_t reserved_bytes_ = 0;                     // For the responses of each task.
   std::atomic<size_t> unfinished_task_count_ = 0;  // Plus 1 while `is_adding_pages_`.
@@ -332,9 +359,10 @@ void RegisterScanService(ServerContext& context, rpc::RpcServer& rpc_server) {
         if (!is_cancelled) return;
         std::shared_ptr<PreparedScan> prepared =
             service->prepared_scans.ResolveScan(request, *call);
+        const uint64_t scan_id = uint64_t{call->caller_id()} << 32 | request.scan_number();
         std::make_shared<ScanCall>(context, *service, std::move(request), std::move(prepared),
-                                   std::move(call))
-            ->Start(std::move(is_cancelled));
+                                   scan_id, std::move(is_cancelled), std::move(call))
+            ->Start();
       });
 }
 

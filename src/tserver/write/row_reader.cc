@@ -26,6 +26,7 @@ struct RowReader::Lookup {
   const storage::ValueLimits limits;
   Callback on_done;
   const std::optional<MergeBudget> budget;
+  const MonotonicTime deadline;
   Values values = Values(keys.size());  // Each slice writes its own.
 
   // Used on the loop only.
@@ -65,17 +66,19 @@ struct RowReader::Slice {
 };
 
 RowReader::RowReader(const Runtime& runtime, uint32_t max_bulk_task_count)
-    : executor_(runtime.executor),
+    : clock_(runtime.clock),
+      executor_(runtime.executor),
       max_bulk_task_count_(max_bulk_task_count),
       key_counter_(runtime.metrics.GetMetric("segment_lookup_keys_total")) {}
 
 void RowReader::LookUpRows(LookupFlowId flow_id, storage::TabletView view,
                            std::vector<std::string> keys, storage::ValueLimits limits,
-                           Callback on_done, std::optional<MergeBudget> budget) {
+                           Callback on_done, std::optional<MergeBudget> budget,
+                           MonotonicTime deadline) {
   const size_t key_count = keys.size();
   NYALA_CHECK(key_count > 0, "a lookup has no keys");
   auto lookup = std::make_shared<Lookup>(Lookup{flow_id, std::move(view), std::move(keys), limits,
-                                                std::move(on_done), std::move(budget)});
+                                                std::move(on_done), std::move(budget), deadline});
   Flow& flow = flows_[flow_id];
   flow.key_count += key_count;
   if (flow.key_count <= kMaxUrgentKeyCount) {
@@ -127,8 +130,12 @@ void RowReader::StartBulkTasks(size_t min_key_count) {
   while (queued_key_count_ >= min_key_count && CanStartBulkTask()) {
     Flow& flow = *queued_flows_.front();
     queued_flows_.pop_front();
+    const MonotonicTime now = clock_.GetMonotonicTime();
     Slices slices;
     for (size_t key_count = 0; key_count < kKeysPerTask && !flow.queue.empty();) {
+      if (Lookup& lookup = *flow.queue.front(); now > lookup.deadline) {
+        lookup.status.Update(absl::DeadlineExceededError("the request's timeout has expired"));
+      }
       const Slice& slice =
           *slices.emplace_back(TakeSlice(flow.queue.front(), kKeysPerTask - key_count));
       key_count += slice.key_count;

@@ -39,10 +39,12 @@ class RowReader {
 
   // `on_done` runs on the loop, never inside this call. The values count against `budget` until
   // then, and the lookup gives ResourceExhausted if `budget` is exhausted when it would start. Each
-  // parallel task may read up to `limits.byte_count`.
+  // parallel task may read up to `limits.byte_count`. A bulk lookup that still has queued keys at
+  // `deadline` gives DeadlineExceeded.
   void LookUpRows(LookupFlowId flow_id, storage::TabletView view, std::vector<std::string> keys,
                   storage::ValueLimits limits, Callback on_done,
-                  std::optional<MergeBudget> budget = std::nullopt);
+                  std::optional<MergeBudget> budget = std::nullopt,
+                  MonotonicTime deadline = MonotonicTime::max());
 
  private:
   struct Lookup;
@@ -65,6 +67,7 @@ class RowReader {
   void StartTask(Slices slices, bool is_bulk);
   void CompleteSlice(Slice& slice);
 
+  const Clock& clock_;
   Executor& executor_;
   const uint32_t max_bulk_task_count_;
   Metric& key_counter_;

@@ -42,7 +42,8 @@ TEST(LikePatternTest, AgreesWithBacktrackingOnAdjacentTexts) {
       views.push_back(std::string_view(contents).substr(offset));
     }
     std::vector<uint8_t> matches(texts.size());
-    LikePattern::Parse(absl::StrJoin(pattern, ""))->MatchAll(views, matches.data());
+    Interrupter interrupter;
+    LikePattern::Parse(absl::StrJoin(pattern, ""))->MatchAll(views, matches.data(), interrupter);
     for (size_t index = 0; index < texts.size(); ++index) {
       ASSERT_EQ(matches[index] != 0, MatchesByBacktracking(pattern, texts[index]))
           << views[index] << " LIKE " << absl::StrJoin(pattern, "");
@@ -52,6 +53,22 @@ TEST(LikePatternTest, AgreesWithBacktrackingOnAdjacentTexts) {
 
 TEST(LikePatternTest, RefusesTrailingEscapeCharacter) {
   EXPECT_TRUE(absl::IsInvalidArgument(LikePattern::Parse("a\\").status()));
+}
+
+TEST(LikePatternTest, StopsWithinOneCell) {
+  std::string pattern = "%";
+  for (int index = 0; index < 200; ++index) pattern += "0_";
+  pattern += "0X%";
+  // Only the last offset matches.
+  const std::string text = std::string(20'000, '0') + "X";
+  const std::vector<std::string_view> texts = {text};
+  for (const bool should_stop : {false, true}) {
+    Interrupter interrupter([&] { return should_stop; });
+    uint8_t matches = 0;
+    LikePattern::Parse(pattern)->MatchAll(texts, &matches, interrupter);
+    EXPECT_EQ(interrupter.is_interrupted(), should_stop);
+    EXPECT_EQ(matches, should_stop ? 0 : 1);
+  }
 }
 
 }  // namespace
