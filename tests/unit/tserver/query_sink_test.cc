@@ -52,5 +52,44 @@ TEST(QuerySinkTest, AggregatesCannotMultiplyALargeCell) {
   EXPECT_EQ(ComputeMaxima(1000, kKiB), absl::OkStatus());
 }
 
+// Advances with each reading.
+class SteppingClock final : public Clock {
+ public:
+  explicit SteppingClock(Duration step) : step_(step) {}
+
+  MonotonicTime GetMonotonicTime() const override { return time_ += step_; }
+  uint64_t GetWallTimeNanos() const override { return 0; }
+
+ private:
+  const Duration step_;
+  mutable MonotonicTime time_;
+};
+
+// Counts the rows that match any of `pattern_count` patterns, for at most 1 s of computing.
+absl::Status CountMatches(size_t pattern_count, Duration time_per_poll) {
+  const std::vector<query::Expression> patterns(
+      pattern_count, query::MakeLike(query::MakeColumn("payload"), "%y%"));
+  query::QuerySpec spec{.input_names = {"payload"}};
+  spec.query.aggregates.push_back({"count",
+                                   query::AggregateFunction::kCount,
+                                   {},
+                                   query::MakeCall(query::ExpressionKind::kOr, patterns)});
+  const std::vector<schema::DataType> input_types = {{schema::TypeKind::kString}};
+  const auto compiled = query::CompiledQuery::Compile(spec, input_types).value();
+  const SteppingClock clock(time_per_poll);
+  QuerySink sink(*compiled, kMiB, std::make_shared<QueryMemory>(kMiB), clock,
+                 [](Duration compute_time) { return compute_time > 1s; });
+  sink.StartPage();
+  *sink.evaluator().inputs()[0].Extend<std::string_view>(1) = "x";
+  sink.AddRows(1);
+  return sink.evaluator().Finish().status();
+}
+
+TEST(QuerySinkTest, ComputingInterruptsABatchButWaitingDoesNot) {
+  EXPECT_TRUE(absl::IsAborted(CountMatches(2000, 1ms)));
+  EXPECT_EQ(CountMatches(500, 1ms), absl::OkStatus());
+  EXPECT_EQ(CountMatches(10, 1min), absl::OkStatus());
+}
+
 }  // namespace
 }  // namespace nyala::tserver
