@@ -75,6 +75,8 @@ class FrameDecoder {
   size_t GetBufferCapacity() const { return capacity_; }
   // The declared size of the partial frame, or 0 if its header is incomplete.
   size_t GetPartialFrameBytes() const { return frame_bytes_; }
+  // The part of it that has arrived.
+  size_t GetBufferedBytes() const { return end_ - begin_; }
 
   // Bounds a read whose frame has an unknown size.
   static constexpr size_t kMaxReadBytes = 256 * kKiB;

@@ -74,6 +74,7 @@ class FrameConnection final : private StreamHandler {
   void SetMaxReadBytes(size_t byte_count) { decoder_.SetMaxReadBytes(byte_count); }
 
   size_t GetPartialFrameBytes() const { return decoder_.GetPartialFrameBytes(); }
+  size_t GetBufferedBytes() const { return decoder_.GetBufferedBytes(); }
   bool HasPartialFrame() const { return decoder_.HasPartialFrame(); }
   size_t GetReadBufferBytes() const { return decoder_.GetBufferCapacity(); }
 

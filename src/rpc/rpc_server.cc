@@ -38,12 +38,14 @@ struct RegisteredMethod {
 
 class FrameRpcServer;
 
-struct Connection final : LargeRequestGate::Waiter {
+struct Connection final : LargeRequestGate::Waiter, std::enable_shared_from_this<Connection> {
   Connection(FrameRpcServer& server, uint64_t id, std::unique_ptr<FrameConnection> frames)
       : server(server), id(id), frames(std::move(frames)) {}
 
   void SendKeepalive() override;
   void ResumeReading() override;
+  void PauseReading() override;
+  uint64_t GetArrivedBytes() const override { return frames ? frames->GetBufferedBytes() : 0; }
 
   FrameRpcServer& server;
   uint64_t id;
@@ -301,6 +303,11 @@ void Connection::ResumeReading() {
   if (frames) server.ResumeReading(*this);
 }
 
+void Connection::PauseReading() {
+  is_reading_paused = true;
+  if (frames) frames->SetReadingPaused(true);
+}
+
 void FrameRpcServer::AcceptConnection(std::unique_ptr<Stream> stream) {
   if (connections_.size() >= options_.max_connection_count) {
     runtime_.metrics.CountEvent("rpc_refused_connections_total");
@@ -489,10 +496,10 @@ void FrameRpcServer::SendPong(Connection& connection) {
 void FrameRpcServer::HandlePartialFrame(const std::shared_ptr<Connection>& connection) {
   if (!connection->is_reading_paused && NeedsReservation(*connection)) {
     if (gate_.CanAdmit()) {
-      connection->reservation = gate_.Reserve(connection->frames->GetPartialFrameBytes());
+      connection->reservation =
+          gate_.Reserve(connection->frames->GetPartialFrameBytes(), connection);
     } else {
-      connection->is_reading_paused = true;
-      connection->frames->SetReadingPaused(true);
+      connection->PauseReading();
       gate_.AddWaiter(connection);
     }
   }
@@ -506,7 +513,8 @@ bool FrameRpcServer::NeedsReservation(const Connection& connection) const {
 
 void FrameRpcServer::ResumeReading(Connection& connection) {
   if (NeedsReservation(connection)) {
-    connection.reservation = gate_.Reserve(connection.frames->GetPartialFrameBytes());
+    connection.reservation =
+        gate_.Reserve(connection.frames->GetPartialFrameBytes(), connection.weak_from_this());
   }
   connection.is_reading_paused = false;
   connection.frames->SetReadingPaused(false);
@@ -526,8 +534,11 @@ void FrameRpcServer::NoteInput(Connection& connection) {
 
 void FrameRpcServer::UpdateBufferedBytes(Connection& connection) {
   buffered_bytes_ -= connection.accounted_bytes;
+  const FrameConnection& frames = *connection.frames;
+  // A paused connection does not touch the rest of its buffer.
   connection.accounted_bytes =
-      connection.frames->GetReadBufferBytes() + connection.frames->GetQueuedWriteBytes();
+      (connection.is_reading_paused ? frames.GetBufferedBytes() : frames.GetReadBufferBytes()) +
+      frames.GetQueuedWriteBytes();
   buffered_bytes_ += connection.accounted_bytes;
 }
 
