@@ -7,6 +7,7 @@
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
 #include "base/check.h"
+#include "schema/encoded_schema.h"
 
 namespace nyala::schema {
 namespace {
@@ -218,6 +219,13 @@ absl::StatusOr<SchemaRef> Schema::Decode(std::string_view bytes) {
   if (!reader.ok() || !reader.empty()) return absl::InvalidArgumentError("malformed schema");
   return CreateVersion(version, next_column_id, std::move(columns), key_column_ids,
                        format == kReadOnlyFormatVersion);
+}
+
+size_t CountEncodedColumns(std::string_view encoded_schema) {
+  ByteReader reader(encoded_schema);
+  // The format, the version and the next column ID.
+  for (int index = 0; index < 3; ++index) reader.ReadVarint();
+  return std::min(reader.ReadCount(), kMaxColumnCount);
 }
 
 std::vector<std::string> Schema::ListAtomicKeyColumnNames() const {

@@ -2,14 +2,18 @@
 
 #include <algorithm>
 
+#include "absl/container/flat_hash_map.h"
 #include "absl/strings/str_format.h"
 #include "base/check.h"
+#include "schema/encoded_schema.h"
 
 namespace nyala::master {
 namespace {
 
 // Of an empty replica, including its reports. See journal/decisions/ddl-limits.md.
 constexpr uint64_t kReplicaMemoryBytes = 4 * kKiB;
+// Of a decoded column, apart from the contents of its name and its default.
+constexpr uint64_t kColumnMemoryBytes = 176;
 // Replicas may take this fraction of a server's memory limit.
 constexpr uint64_t kReplicaMemoryDivisor = 2;
 
@@ -26,17 +30,24 @@ uint64_t CountRangeBoundBytes(const proto::TableInfo& info) {
   return byte_count;
 }
 
-// Each replica holds its bounds, and each server a few forms of the schema.
+// Each replica holds its bounds, and each server a few forms of the schema for each bucket count.
 uint64_t EstimateMemoryBytes(const ClusterView& view, const proto::TableInfo& info) {
   uint64_t replica_count = 0;
   uint64_t bound_bytes = 0;
+  absl::flat_hash_map<uint32_t, uint64_t> replica_counts_by_bucket_count;
   for (const proto::KeyRange& range : info.ranges()) {
     const uint64_t range_replica_count = uint64_t{range.bucket_count()} * info.replication_factor();
     replica_count += range_replica_count;
+    replica_counts_by_bucket_count[range.bucket_count()] += range_replica_count;
     bound_bytes += range_replica_count * (range.lower().size() + range.upper().size());
   }
-  return replica_count * kReplicaMemoryBytes + 2 * bound_bytes +
-         4 * info.schema().size() * std::min<uint64_t>(replica_count, view.servers().size());
+  uint64_t schema_count = 0;
+  for (const auto& [bucket_count, count] : replica_counts_by_bucket_count) {
+    schema_count += std::min<uint64_t>(count, view.servers().size());
+  }
+  const uint64_t schema_bytes =
+      4 * info.schema().size() + kColumnMemoryBytes * schema::CountEncodedColumns(info.schema());
+  return replica_count * kReplicaMemoryBytes + 2 * bound_bytes + schema_count * schema_bytes;
 }
 
 // Each split adds one tablet, and makes its key a bound of two.
@@ -75,7 +86,7 @@ absl::Status CheckMemory(const Catalog& catalog, const ClusterView& view,
   if (needed_bytes <= available_bytes) return absl::OkStatus();
   return absl::ResourceExhaustedError(absl::StrFormat(
       "the %d tablets of table '%s' need %d MiB of memory on the tablet servers, which have %d MiB "
-      "left for replicas; use fewer hash buckets or ranges, add tablet servers, or raise "
+      "left for replicas; use fewer hash buckets, ranges or columns, add tablet servers, or raise "
       "--memory-limit",
       TabletLayout(target).tablet_count(), target.name(), needed_bytes / kMiB + 1,
       available_bytes / kMiB));

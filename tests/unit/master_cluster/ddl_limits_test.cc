@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "absl/strings/match.h"
+#include "absl/strings/str_cat.h"
+#include "schema/schema_alteration.h"
 #include "unit/master/model/table_requests.h"
 #include "unit/master_cluster/test_cluster.h"
 
@@ -44,6 +46,31 @@ TEST(DdlLimitsTest, TableThatExceedsTheServersMemoryIsRefused) {
   EXPECT_TRUE(absl::IsResourceExhausted(status)) << status;
   EXPECT_TRUE(absl::StrContains(status.message(), "--memory-limit")) << status;
   EXPECT_EQ(cluster.GetClusterStatus().tablet_count(), 0);
+}
+
+TEST(DdlLimitsTest, DecodedColumnsCountAgainstTheServersMemory) {
+  constexpr uint64_t kMemoryLimitBytes = 8 * kMiB;
+  tserver::TabletServerOptions tserver_options;
+  tserver_options.memory_limit_bytes = kMemoryLimitBytes;
+  TestCluster cluster(3, /*seed=*/1, {}, tserver_options);
+  cluster.InitializeCluster();
+  proto::CreateTableRequest request = MakeCreateRequest("a", 1);
+  schema::SchemaAlteration alteration;
+  for (int index = 0; index < 900; ++index) {
+    alteration.add_columns.push_back({absl::StrCat("c", index), {schema::TypeKind::kInt64}});
+  }
+  request.set_schema(
+      alteration.ApplyTo(*schema::Schema::Decode(request.schema()).value()).value()->encoded());
+  size_t table_count = 0;
+  absl::Status status;
+  for (; status.ok(); table_count += status.ok() ? 1 : 0) {
+    request.set_name(absl::StrCat("table", table_count));
+    status = cluster.CreateTable(request).status();
+  }
+  EXPECT_TRUE(absl::IsResourceExhausted(status)) << status;
+  const uint64_t decoded_bytes = table_count * 900 * sizeof(schema::Column);
+  EXPECT_LT(decoded_bytes, kMemoryLimitBytes / 2);
+  EXPECT_GT(decoded_bytes, kMemoryLimitBytes / 8);
 }
 
 TEST(DdlLimitsTest, StuckCreationIsBoundedReportedAndCanBeDropped) {
