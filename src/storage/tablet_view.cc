@@ -58,6 +58,8 @@ ScanContext MakeScanContext(Timestamp timestamp, const ScanPageRequest& request,
   ScanContext context{timestamp, scan.projection, scan.filters,
                       std::max<std::string_view>(request.start_key, scan.key_range.lower), sink};
   if (request.should_end_page) context.should_end_page = &request.should_end_page;
+  // The client of an ordered scan may hold two pages of each of thousands of tablets.
+  context.has_strict_size = request.is_ordered && scan.deletion_start == 0;
   if (scan.deletion_start != 0) {
     context.change_start = scan.deletion_start;
     context.selects_only_tombstones = true;
@@ -76,6 +78,7 @@ absl::StatusOr<std::optional<std::string>> ScanFirstRows(const TabletContents& c
   VectorSink keys({}, true);
   ScanContext key_context = MakeScanContext(timestamp, request, keys);
   key_context.projection = {};
+  key_context.has_strict_size = false;
   NYALA_ASSIGN_OR_RETURN(
       std::optional<std::string> next_key,
       ScanKeyRange(contents, key_context, end_key, row_count * kTypicalKeyBytes));

@@ -33,8 +33,8 @@ struct ScanPageRequest {
   const CompiledScan& scan;
   std::string_view start_key;  // Inclusive. Empty is unbounded.
   uint64_t max_bytes = 0;      // Soft. A page always makes progress.
-  bool is_ordered = false;     // Whether rows are returned in key order.
-  std::string_view end_key;    // Exclusive. Empty is unbounded.
+  bool is_ordered = false;   // Returns rows in key order, and at most twice `max_bytes` or one row.
+  std::string_view end_key;  // Exclusive. Empty is unbounded.
   // Unless it is null, it is polled between blocks, and the page ends once it returns true.
   std::function<bool()> should_end_page = nullptr;
 };
@@ -79,7 +79,7 @@ class TabletView {
   absl::StatusOr<std::optional<std::string>> ScanPage(const ScanPageRequest& request,
                                                       schema::ColumnBatchBuilder& output) const;
 
-  // Like ScanPage(), but ignores `request.is_ordered`.
+  // Like ScanPage(), but the rows are in no order.
   absl::StatusOr<std::optional<std::string>> ScanIntoSink(const ScanPageRequest& request,
                                                           RowSink& sink) const;
 

@@ -39,6 +39,7 @@ inline void FitToMemoryLimit(TabletServerOptions& options) {
   lower_to(storage.segment.block_bytes, std::max(memory / 192, 16 * kKiB));
   // It also holds a stripe of each: an eighth. A cold scan needs two disk reads for each stripe.
   lower_to(storage.segment.stripe_bytes, memory / 256);
+  lower_to(storage.max_scan_page_excess_bytes, memory / 16);
   storage.max_concurrent_compactions =
       std::min<uint64_t>(storage.max_concurrent_compactions, 1 + memory / (512 * kMiB));
   lower_to(options.max_merged_bytes, GetWriteBudgetBytes(options) / 4);

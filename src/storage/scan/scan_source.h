@@ -26,13 +26,23 @@ struct ScanContext {
     return has_overflowed |= sink.GetByteCount() + byte_count > max_sink_bytes;
   }
 
-  // A default takes no space in a block, so the block's size does not bound its copies.
+  // Like CheckOverflow(), for copies of a default. Those take no space in a block, so the block's
+  // size does not bound them.
+  bool CheckDefaultOverflow(size_t byte_count) {
+    default_bytes += byte_count;
+    if (default_bytes > max_default_bytes) {
+      // A query's sink keeps few of its cells.
+      default_bytes = std::min<uint64_t>(default_bytes, sink.GetByteCount() + byte_count);
+      has_overflowed |= default_bytes > max_default_bytes;
+    }
+    return has_overflowed;
+  }
+
   void AppendDefaultCells(size_t output_column, size_t row_count) {
-    const size_t default_bytes =
-        row_count * projection[output_column]->GetDefaultCell().bytes.size();
-    if (has_overflowed || (default_bytes > 0 && CheckOverflow(default_bytes))) return;
-    sink.AppendCells(output_column,
-                     ColumnVector::MakeDefault(*projection[output_column], row_count),
+    const schema::Column& column = *projection[output_column];
+    const size_t cell_bytes = std::max(column.GetDefaultCell().bytes.size(), sizeof(int64_t));
+    if (CheckDefaultOverflow(row_count * cell_bytes)) return;
+    sink.AppendCells(output_column, ColumnVector::MakeDefault(column, row_count),
                      SelectLeadingRows(row_count));
   }
 
@@ -66,7 +76,11 @@ struct ScanContext {
   // Selects instead the tombstones that are the last version of their key at `timestamp`.
   bool selects_only_tombstones = false;
   const std::function<bool()>* should_end_page = nullptr;  // See ScanPageRequest.
+  // The page has at most twice its requested size, or one row, even if that takes a second pass.
+  bool has_strict_size = false;
   uint64_t examined_row_count = 0;
+  uint64_t default_bytes = 0;  // The part of the sink that CheckDefaultOverflow() has counted.
+  uint64_t max_default_bytes = std::numeric_limits<uint64_t>::max();
   uint64_t max_sink_bytes = std::numeric_limits<uint64_t>::max();
   bool has_overflowed = false;   // The sink's contents are then incomplete.
   bool needs_key_order = false;  // Memtables are scanned through their sorted index.

@@ -18,12 +18,15 @@ using Sources = std::vector<std::unique_ptr<ScanSource>>;
 constexpr uint64_t kMaxScanPageBytes = 256 * kMiB;
 constexpr uint64_t kMinSampleBytes = 32 * kKiB;
 constexpr uint64_t kMaxReservedBytes = 8 * kMiB;
+// The size of this many rows predicts how many fill a page.
+constexpr size_t kSampleRowCount = 4;
 // This many memtable rows stay in the processor's cache while their columns are transposed.
 constexpr uint64_t kMaxTransposedRowCount = 512;
 
-size_t ChooseBlockRowCount(const MemtablePrefix& prefix, const SegmentOptions& options) {
+size_t ChooseBlockRowCount(const MemtablePrefix& prefix, const SegmentOptions& options,
+                           uint64_t max_bytes) {
   const uint64_t row_bytes = prefix.memory_bytes / prefix.version_count;
-  return std::clamp<uint64_t>(options.block_bytes / row_bytes, 1,
+  return std::clamp<uint64_t>(std::min(options.block_bytes, max_bytes) / row_bytes, 1,
                               std::min<uint64_t>(kMaxTransposedRowCount, options.block_row_count));
 }
 
@@ -105,6 +108,7 @@ void ClearPage(ScanContext& context) {
   context.sink.Clear();
   context.has_overflowed = false;
   context.examined_row_count = 0;
+  context.default_bytes = 0;
 }
 
 // Fails, and sets context.has_overflowed, if the sink exceeds context.max_sink_bytes.
@@ -157,7 +161,9 @@ absl::StatusOr<std::optional<std::string>> TryScanKeyRange(const TabletContents&
   for (std::span memtables(contents.memtables); !memtables.empty();
        memtables = memtables.subspan(1)) {
     if (memtables[0].last_timestamp <= context.change_start) continue;
-    const size_t block_row_count = ChooseBlockRowCount(memtables[0], resources.options.segment);
+    const size_t block_row_count =
+        ChooseBlockRowCount(memtables[0], resources.options.segment,
+                            context.has_strict_size ? max_bytes / 2 : UINT64_MAX);
     if (UnsortedMemtableScan scan(context, memtables, block_row_count);
         !needs_key_order && scan.FindMatchingRows(max_unsorted_bytes)) {
       unsorted_scans.push_back(std::move(scan));
@@ -200,9 +206,18 @@ absl::StatusOr<std::optional<std::string>> ScanFewerRows(const TabletContents& c
                          TryScanKeyRange(contents, key_context, end_key, 1));
   const VectorSink& keys = key_sink.rows();
   const std::vector<uint32_t> order = keys.SortRows();
-  for (size_t row_count = order.size();; row_count /= 2) {
+  size_t row_count = order.size();
+  if (context.has_strict_size && row_count > kSampleRowCount) {
+    ClearPage(context);
+    const auto result = TryScanKeyRange(
+        contents, context, keys.columns()[0].GetEntry(order[kSampleRowCount]), max_bytes);
+    if (!result.ok() && !context.has_overflowed) return result.status();
+    row_count = std::clamp<size_t>(kSampleRowCount * max_bytes / (context.sink.GetByteCount() + 1),
+                                   1, row_count);
+  }
+  for (;; row_count /= 2) {
     if (row_count < order.size()) next_key = keys.columns()[0].GetEntry(order[row_count]);
-    if (row_count <= 1) context.max_sink_bytes = std::numeric_limits<uint64_t>::max();
+    if (row_count <= 1) context.max_sink_bytes = context.max_default_bytes = UINT64_MAX;
     ClearPage(context);
     auto resume_key = TryScanKeyRange(contents, context, next_key ? *next_key : end_key, max_bytes);
     if (context.has_overflowed) continue;
@@ -218,7 +233,11 @@ absl::StatusOr<std::optional<std::string>> ScanKeyRange(const TabletContents& co
                                                         std::string_view end_key,
                                                         uint64_t max_bytes) {
   max_bytes = std::clamp<uint64_t>(max_bytes, 1, kMaxScanPageBytes);
-  context.max_sink_bytes = max_bytes + contents.resources->options.max_scan_page_excess_bytes;
+  const StorageOptions& options = contents.resources->options;
+  context.max_sink_bytes = max_bytes + std::min(options.max_scan_page_excess_bytes,
+                                                context.has_strict_size ? max_bytes : UINT64_MAX);
+  context.max_default_bytes =
+      std::min(context.max_sink_bytes, 2 * std::max(max_bytes, options.segment.block_bytes));
   auto resume_key = TryScanKeyRange(contents, context, end_key, max_bytes);
   return context.has_overflowed ? ScanFewerRows(contents, context, end_key, max_bytes) : resume_key;
 }

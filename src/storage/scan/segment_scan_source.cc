@@ -232,7 +232,7 @@ absl::Status SegmentScanSource::ProjectSelectedRows(const BlockDirectory& direct
   if (context_.sink.NeedsKeys()) {
     NYALA_RETURN_IF_ERROR(ProjectColumn(directory, kKeyColumn, projected_columns_.size()));
   }
-  context_.sink.AddRows(rows.size());
+  if (!context_.has_overflowed) context_.sink.AddRows(rows.size());
   return absl::OkStatus();
 }
 
@@ -372,10 +372,11 @@ absl::Status SegmentScanSource::ProjectColumn(const BlockDirectory& directory, u
     const RowSelection selection{rows.first(count), page.first_row,
                                  rows[count - 1] - rows[0] == count - 1};
     if (const size_t byte_count = CountSharedDefaultBytes(*vector, selection);
-        byte_count > 0 && context_.CheckOverflow(byte_count)) {
+        byte_count > 0 && context_.CheckDefaultOverflow(byte_count)) {
       return absl::OkStatus();
     }
     context_.sink.AppendCells(output_column, *vector, selection);
+    if (context_.has_strict_size && pages.size() > 1 && context_.CheckOverflow()) break;
     rows = rows.subspan(count);
   }
   return absl::OkStatus();

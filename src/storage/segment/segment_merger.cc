@@ -17,6 +17,11 @@ std::string_view FindSharedDefault(const schema::Schema& schema, uint32_t positi
   return bytes.size() >= kMinSharedDefaultBytes ? bytes : std::string_view();
 }
 
+// A column that an input lacks has one row, which stands for all rows of the block.
+uint32_t GetStoredRow(const ColumnVector& column, uint32_t row) {
+  return std::min(row, column.row_count - 1);
+}
+
 // Returns the rows of a block that `filter` keeps and that are within `clip`. Either may be null.
 absl::StatusOr<std::vector<uint32_t>> SelectRows(SegmentReader& reader,
                                                  const BlockDirectory& directory,
@@ -87,7 +92,8 @@ struct SegmentMerger::Cursor {
 
   size_t GetEntryIndex(uint32_t position, uint32_t row_index) const {
     const ColumnVector& column = columns[position];
-    return column.has_dictionary ? column.GetPlainIntegers()[row_index] : row_index;
+    return column.has_dictionary ? column.GetPlainIntegers()[GetStoredRow(column, row_index)]
+                                 : row_index;
   }
   bool IsSharedDefault(uint32_t position, size_t entry) const {
     return !is_default_entry[position].empty() && is_default_entry[position][entry];
@@ -151,7 +157,8 @@ class SegmentMerger::Output {
     if (target.is_integer) {
       int64_t* values = target.ExtendIntegers(rows.size());
       for (const RowAddress& address : rows) {
-        *values++ = address.columns[position].GetPlainIntegers()[address.row];
+        const ColumnVector& source = address.columns[position];
+        *values++ = source.GetPlainIntegers()[GetStoredRow(source, address.row)];
       }
     } else {
       target.AppendPaddedStrings(rows.size(), [&](size_t index) {
@@ -166,7 +173,8 @@ class SegmentMerger::Output {
     }
     if (position >= has_nulls_.size() || !has_nulls_[position]) return;
     for (size_t index = 0; index < rows.size(); ++index) {
-      if (rows[index].columns[position].IsNull(rows[index].row)) target.MarkNull(first_row + index);
+      const ColumnVector& source = rows[index].columns[position];
+      if (source.IsNull(GetStoredRow(source, rows[index].row))) target.MarkNull(first_row + index);
     }
   }
 
@@ -262,7 +270,7 @@ absl::StatusOr<bool> SegmentMerger::LoadBlock(Cursor& cursor, const BlockEntry& 
     if (position >= kSystemColumnCount) {
       const schema::Column& column = settings_.schema.column(position - kSystemColumnCount);
       NYALA_ASSIGN_OR_RETURN(stored_position, reader.FindColumn(column));
-      if (!stored_position) vector = ColumnVector::MakeDefault(column, cursor.row_count);
+      if (!stored_position) vector = ColumnVector::MakeDefault(column, 1);
     }
     if (stored_position) {
       NYALA_RETURN_IF_ERROR(keeps_all_rows ? reader.ReadColumn(directory, *stored_position, vector)

@@ -1,6 +1,7 @@
 // Writes segments, a block at a time.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -32,7 +33,8 @@ class SegmentWriter {
 
   // `row_bytes` is about the size of the row's key and cells. Returns true if the block is full.
   bool ReserveRow(size_t row_bytes) {
-    reserved_bytes_ += row_bytes;
+    // A decoded cell takes 8 bytes, however narrow its type is.
+    reserved_bytes_ += std::max(row_bytes, schema_->column_count() * sizeof(int64_t));
     return ++reserved_row_count_ >= options_.block_row_count ||
            reserved_bytes_ >= options_.block_bytes;
   }

@@ -162,8 +162,9 @@ class QueryPageReader final : public PageReader {
       const size_t byte_count = builder.GetByteCount();
       sink.evaluator().AddBatch(query::JoinPieces(builder.Finish(), scan.projected_types));
       input_bytes += byte_count;
-      if (!resume_key || sink.IsFull() || sink.is_interrupted() || byte_count < request.max_bytes ||
-          input_bytes >= kMaxOrderedInputBytes || sink.GetTime() >= deadline)
+      if (!resume_key || sink.IsFull() || sink.is_interrupted() ||
+          2 * byte_count < request.max_bytes || input_bytes >= kMaxOrderedInputBytes ||
+          sink.GetTime() >= deadline)
         return resume_key;
     }
   }
