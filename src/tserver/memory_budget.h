@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "schema/schema.h"
 #include "tserver/tablet_server_options.h"
 
 namespace nyala::tserver {
@@ -43,6 +44,9 @@ inline void FitToMemoryLimit(TabletServerOptions& options) {
   storage.max_concurrent_compactions =
       std::min<uint64_t>(storage.max_concurrent_compactions, 1 + memory / (512 * kMiB));
   lower_to(options.max_merged_bytes, GetWriteBudgetBytes(options) / 4);
+  // The request, the entry, the log's buffer, the memtable and the flush each hold a row.
+  if (memory / 6 < schema::kMaxRowValueBytes)
+    lower_to(options.max_row_bytes, std::max(memory / 6, 5 * kMiB));
   lower_to(options.max_get_response_bytes, memory / 32);
   lower_to(options.max_scan_response_bytes, memory / 32);
 

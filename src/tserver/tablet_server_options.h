@@ -50,6 +50,8 @@ struct TabletServerOptions {
   // Bounds the existing cells that one request's partial rows and increments read and log. Past it
   // the remaining rows are deferred, and the client sends them again.
   uint64_t max_merged_bytes = 32 * kMiB;
+  // A larger row, or atomic group, is rejected. That is in addition to the limits of any server.
+  uint64_t max_row_bytes = UINT64_MAX;
   // The threads of WorkQueue::kBulkRead. More tasks would wait there, where flows take no turns.
   uint32_t max_bulk_lookup_task_count = 2;
 

@@ -182,10 +182,10 @@ bool HostedReplica::IsApplyDeferred() const {
   const raft::Entry& next = group_.log().GetEntry(group_.applied_index() + 1);
   if (next.type != raft::EntryType::kCommand) return false;
   if (!group_.is_leader()) return environment_.delegate->IsOverMemoryLimit();
-  // The tablet is unavailable while its new leader waits, and on a full disk no flush may end.
-  // Flow control bounds the size of uncompressed commands.
+  // The tablet is unavailable until its new leader has applied them or handed over, so only the
+  // commands that flow control does not bound wait.
   return next.is_compressed && next.term != group_.term() &&
-         environment_.delegate->IsOverHardMemoryLimit() && !environment_.space->is_full();
+         environment_.delegate->IsOverHardMemoryLimit();
 }
 
 void HostedReplica::ApplyCommittedEntries() {

@@ -51,6 +51,12 @@ absl::Status MakeGroupSizeError(const char* verb) {
                                                  " bytes"));
 }
 
+absl::Status MakeRowSizeError(size_t byte_count, size_t max_row_bytes) {
+  return absl::InvalidArgumentError(absl::StrCat(
+      "the row or atomic write has ", byte_count, " bytes, but the tablet server's memory allows ",
+      max_row_bytes, "; raise its --memory-limit to 256MiB or more"));
+}
+
 }  // namespace
 
 RowEvaluator::RowState* RowEvaluator::TrackKey(std::string_view key) {
@@ -94,6 +100,8 @@ EvaluatedWrite RowEvaluator::EvaluateBatch(std::string_view batch,
     }
     if (write.has_deferred_rows) {
       write.row_errors.AddError(row_index, proto::RowError::DEFERRED);
+    } else if (row.value.size() > options.max_row_bytes) {
+      AppendValueError(write, row_index, MakeRowSizeError(row.value.size(), options.max_row_bytes));
     } else if (row.IsGroup()) {
       EvaluateGroup(row, row_index, write);
     } else {
@@ -255,7 +263,12 @@ absl::Status RowEvaluator::MergeRow(const schema::WriteRow& row, const std::stri
   }
   merged_value_.clear();
   schema::AppendRowValue(schema, cells_, merged_value_);
-  return schema::CheckRowValueSize(merged_value_.size());
+  NYALA_RETURN_IF_ERROR(schema::CheckRowValueSize(merged_value_.size()));
+  // A row that a server with more memory has accepted can still be updated.
+  const size_t existing_bytes = existing_value != nullptr ? existing_value->size() : 0;
+  if (merged_value_.size() <= std::max(options_.max_row_bytes, existing_bytes))
+    return absl::OkStatus();
+  return MakeRowSizeError(merged_value_.size(), options_.max_row_bytes);
 }
 
 }  // namespace nyala::tserver

@@ -30,8 +30,10 @@ inline bool NeedsExistingValue(const schema::Schema& schema, const schema::Write
 }
 
 struct EvaluationOptions {
-  bool has_invalid_values = false;  // Some rows fail schema::ValidateWriteValue().
-  size_t max_bytes = 0;             // Of the output, past which rows are deferred.
+  bool has_invalid_values =
+      false;             // Some rows fail schema::ValidateWriteValue(), or are too large.
+  size_t max_bytes = 0;  // Of the output, past which rows are deferred.
+  size_t max_row_bytes = SIZE_MAX;  // See TabletServerOptions.
   bool encodes_error_runs = false;
   bool reports_ignored_rows = false;
   // The limit on the values that were read for the first row was at least schema::kMaxGroupBytes.

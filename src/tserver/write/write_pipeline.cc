@@ -326,6 +326,7 @@ void WritePipeline::ValidateRows(WriteAttempt& write, TableMetadata::KeyScratch&
           absl::InvalidArgumentError(absl::StrCat("row ", row_index, ": ", status.message()));
       return;
     }
+    write.has_invalid_values |= row.value.size() > tablet_.context().options.max_row_bytes;
     if (row.IsGroup()) {
       write.needs_existing_rows = true;  // Only an evaluation removes the group's header.
       write.has_conditions_or_groups = true;
@@ -480,6 +481,7 @@ void WritePipeline::ProposeFirstWrite() {
     evaluated = evaluation_->evaluator.EvaluateBatch(
         write.rows, {.has_invalid_values = write.has_invalid_values,
                      .max_bytes = write.rows.size() + write.max_merged_bytes,
+                     .max_row_bytes = tablet_.context().options.max_row_bytes,
                      .encodes_error_runs = has_fencing_formats,
                      .reports_ignored_rows =
                          write.call->accepts_ignored_rows() && level >= kRelease06FeatureLevel,

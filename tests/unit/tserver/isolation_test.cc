@@ -1,4 +1,5 @@
 // The load or the stall of one tablet must not take a server's memory or loop from the others.
+#include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
 #include "proto/tserver_admin.pb.h"
 #include "proto/tserver_write.pb.h"
@@ -150,7 +151,6 @@ TEST_F(IsolationTest, NewLeaderAppliesCompressedBacklogWithinTwiceItsMemoryBudge
   ExpectEqualChecksums(80);
 }
 
-// Its last check is an expected failure: it is skipped while the known issue shows.
 TEST_F(IsolationTest, NewLeaderWithABacklogAndAFullDiskHandsOver) {
   StartCluster();
   const int server = (WaitForLeader() + 1) % kServerCount;
@@ -160,8 +160,39 @@ TEST_F(IsolationTest, NewLeaderWithABacklogAndAFullDiskHandsOver) {
   ASSERT_EQ(GetMetric(server, "disk_is_full"), 1);
   ASSERT_NE(WaitForLeader(), server);
   ASSERT_EQ(GetRow(79), "79," + std::string(100 * kKiB, 'x'));
-  const int64_t row_count = GetMetric(server, "rows_applied_total");
-  if (row_count >= 40) GTEST_SKIP() << "the memtables hold " << row_count << " rows";
+  EXPECT_LT(GetMetric(server, "rows_applied_total"), 40);
+}
+
+TEST_F(IsolationTest, OnlyLeaderWithAFullDiskLeavesItsBacklogInTheLog) {
+  StartCluster();
+  const int server = (WaitForLeader() + 1) % kServerCount;
+  ASSERT_NO_FATAL_FAILURE(ElectWithBacklog(server));
+  world_.RunFor(10s);
+  ASSERT_EQ(GetMetric(server, "disk_is_full"), 1);
+  EXPECT_LT(GetMetric(server, "rows_applied_total"), 40);
+  nodes_[(server + 1) % kServerCount]->Start();
+  world_.RunFor(5s);
+  EXPECT_EQ(GetRow(79), "79," + std::string(100 * kKiB, 'x'));
+}
+
+TEST_F(IsolationTest, RowThatDoesNotFitTheMemoryLimitIsRejectedAlone) {
+  options_.max_row_bytes = 10 * kKiB;
+  StartCluster();
+  const std::string note(20 * kKiB, 'x');
+  const WriteResult result = WriteRows(EncodeRow(Operation::kUpsert, 1, 1, note) +
+                                       EncodeRow(Operation::kUpsert, 2, 2, "b"));
+  ASSERT_FALSE(result.has_error());
+  EXPECT_TRUE(absl::StrContains(result.DebugString(), "--memory-limit")) << result.DebugString();
+  EXPECT_EQ(GetRow(1), "absent");
+  EXPECT_EQ(GetRow(2), "2,b");
+
+  options_.max_row_bytes = 30 * kKiB;
+  RestartAllServers();
+  WriteRows(EncodeRow(Operation::kUpsert, 1, 1, note));
+  options_.max_row_bytes = 10 * kKiB;
+  RestartAllServers();
+  WriteRows(EncodeRow(Operation::kIncrement, 1, 1));
+  EXPECT_EQ(GetRow(1), "2," + note);
 }
 
 TEST_F(IsolationTest, NewLeaderAppliesUncompressedCommandsWhileAnotherBacklogWaits) {
