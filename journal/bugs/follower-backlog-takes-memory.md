@@ -37,6 +37,6 @@ peaks at 229 and 238 MiB. `IsolationTest.NewLeaderAppliesCompressedBacklogWithin
 used twice the *current* budget, which `MemoryLimiter` cuts to a fifth. That is below what the memtables routinely hold, so it had
 the same fault.
 
-**Remaining.** On a full disk no flush may end, and a leader hands over only after it has applied its no-op. It therefore still applies
-everything, since elections and reads must work there. `IsolationTest.NewLeaderWithABacklogAndAFullDiskHandsOver` checks the
-handover, and is an expected failure for the memory.
+**A full disk.** No flush may end there, so the first fix still applied everything. A leader no longer needs to have applied its no-op in order
+to hand over, so that exception is removed. If no other replica can take over, the tablet waits for disk space. The alternative was a server
+that a container's cap kills after each election, with all of its other tablets. `IsolationTest.OnlyLeaderWithAFullDiskLeavesItsBacklogInTheLog`.

@@ -1,7 +1,7 @@
-# Open: one large row exceeds a small memory limit
+# One large row exceeded a small memory limit
 
-**Shown by** `storage/large_row_exceeds_memory_limit`, the expected failure for a limit that [the design](../decisions/memory-limit.md#not-solved) left open.
-Rows of 30 MiB take servers with a limit of 64 MiB past 100 MiB. Each logs its warning.
+**Found** by a model that tested storage, as a limit that [the design](../decisions/memory-limit.md#not-solved) left open.
+Rows of 30 MiB took servers with a limit of 64 MiB past 100 MiB.
 
 **Cause.** The received frame, the log's batch, the memtable and the flush each hold the row, and an idle server takes 11 MiB.
 
@@ -15,7 +15,12 @@ freeing it after the sync, gave these peaks of the three servers, in MiB:
 | 256 MiB | 134 to 158 | 108 to 153 |
 
 That met no limit which was missed before, so it was not kept. Two copies already exceed 64 MiB: the log, the memtable and the segment
-writer would all have to work on the frame's own bytes. Refusing the row would break the documented row size of 32 MiB, and a follower
-with a smaller limit than its leader's could not refuse it.
+writer would all have to work on the frame's own bytes.
 
 At 128 MiB the peaks were too brief for `MemoryLimiter`'s warning, which waits until the budgets are at their minimum.
+
+**Fix.** The leader rejects a row, or an atomic group, above a sixth of its divisible memory, with a row error that names `--memory-limit`.
+That is 32 MiB at a limit of 256 MiB, so larger servers are not affected. An update may keep a larger row, but not grow it.
+`IsolationTest.RowThatDoesNotFitTheMemoryLimitIsRejectedAlone`.
+
+**Remaining.** A follower with a smaller limit than its leader's cannot refuse a row, and neither does a standby.

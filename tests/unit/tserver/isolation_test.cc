@@ -182,7 +182,7 @@ TEST_F(IsolationTest, RowThatDoesNotFitTheMemoryLimitIsRejectedAlone) {
   const WriteResult result = WriteRows(EncodeRow(Operation::kUpsert, 1, 1, note) +
                                        EncodeRow(Operation::kUpsert, 2, 2, "b"));
   ASSERT_FALSE(result.has_error());
-  EXPECT_TRUE(absl::StrContains(result.DebugString(), "--memory-limit")) << result.DebugString();
+  EXPECT_TRUE(absl::StrContains(result.SerializeAsString(), "--memory-limit"));
   EXPECT_EQ(GetRow(1), "absent");
   EXPECT_EQ(GetRow(2), "2,b");
 

@@ -19,10 +19,10 @@ class RestartMemoryTest : public TserverFixture {
 
   void ExpectShortReplay() {
     const int64_t applied_count = GetMetric(0, "tablet_writes_applied_total");
-    ASSERT_GT(applied_count, 0);
+    ASSERT_GT(applied_count, kWriteCount);
     RestartAllServers();
     EXPECT_EQ(GetRow(1), "1,none");
-    EXPECT_LT(GetMetric(0, "tablet_writes_applied_total"), kWriteCount / 4);
+    EXPECT_LT(GetMetric(0, "tablet_writes_applied_total") - applied_count, kWriteCount / 4);
   }
 };
 
@@ -39,7 +39,7 @@ TEST_F(RestartMemoryTest, StartCheckpointsAReplayAboveTheLimit) {
   options_.host.max_replay_bytes = kMaxReplayBytes;
   RestartAllServers();
   world_.RunFor(1s);
-  ASSERT_GE(GetMetric(0, "tablet_writes_applied_total"), kWriteCount);
+  ASSERT_GT(GetMetric(0, "tablet_writes_applied_total"), 2 * kWriteCount);
   ExpectShortReplay();
 }
 

@@ -2,7 +2,6 @@
 
 import subprocess
 import urllib.request
-from pathlib import Path
 
 import local_cluster
 
@@ -51,11 +50,6 @@ def get_metrics(server):
         if line and line[0] != "#" and "{" not in line
     )
     return {name.removeprefix("nyala_"): float(value) for name, value in samples}
-
-
-def get_peak_resident_mib(server):
-    lines = Path(f"/proc/{server.process.pid}/status").read_text().splitlines()
-    return next(int(line.split()[1]) >> 10 for line in lines if line.startswith("VmHWM"))
 
 
 def mount_tmpfs(server, size_mib):
