@@ -49,7 +49,7 @@ TEST(DdlLimitsTest, TableThatExceedsTheServersMemoryIsRefused) {
 }
 
 TEST(DdlLimitsTest, DecodedColumnsCountAgainstTheServersMemory) {
-  constexpr uint64_t kMemoryLimitBytes = 8 * kMiB;
+  constexpr uint64_t kMemoryLimitBytes = 32 * kMiB;
   tserver::TabletServerOptions tserver_options;
   tserver_options.memory_limit_bytes = kMemoryLimitBytes;
   TestCluster cluster(3, /*seed=*/1, {}, tserver_options);
