@@ -22,8 +22,12 @@ class MasterOutageTest : public SimulatedClusterFixture, public testing::WithPar
   void RestartTabletServers(bool keeps_descriptions) {
     for (int index = 0; index < 5; ++index) {
       simulation::SimulatedNode& node = GetNode("tserver" + std::to_string(index));
+      // The disk of a crashed node refuses every operation.
+      if (!keeps_descriptions) {
+        const absl::Status status = node.disk().Remove(kDescriptionPath);
+        EXPECT_TRUE(status.ok() || absl::IsNotFound(status)) << status;
+      }
       node.Crash(keeps_descriptions ? CrashKind::kPowerLoss : CrashKind::kKill);
-      if (!keeps_descriptions) node.disk().Remove(kDescriptionPath).IgnoreError();
       node.Start();
       world().RunFor(3s);
     }
@@ -104,6 +108,7 @@ TEST_F(MasterOutageTest, NewLeaderSendsTheDescriptionOfAReusedColumnName) {
   const schema::SchemaAlteration columns{.drop_columns = {"amount"},
                                          .add_columns = {MakeColumn("amount")}};
   ASSERT_THAT(client().AlterTable({.columns = columns}), IsOk());
+  world().RunFor(1s);
   RestartTabletServers(/*keeps_descriptions=*/false);  // As if the leader had sent none.
   GetNode(client().CheckCluster().status.leader_master).Crash(CrashKind::kKill);
   world().RunFor(3s);

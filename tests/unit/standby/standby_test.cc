@@ -534,6 +534,7 @@ class StandbyRecoveryTest : public StandbyTest {
     sites_.world().RunFor(5s);
     const simulation::DiskImage image = masters[0]->disk().SaveImage();
     change();
+    ScanStandby();  // The client caches the table.
     for (SimulatedNode* master : masters) {
       master->Crash(CrashKind::kKill);
       master->disk().RestoreImage(master == masters[0] ? image : simulation::DiskImage());
@@ -549,16 +550,16 @@ class StandbyRecoveryTest : public StandbyTest {
 
   // No promotion succeeds or freezes the source, and the advice of the error works.
   void ExpectDamage(const std::string& command) {
-    EXPECT_THAT(ListFindings(), testing::ElementsAre(HasSubstr(command)));
-    for (const bool is_source_lost : {false, true}) {
-      EXPECT_THAT(sites_.Promote({"events", is_source_lost}),
-                  HasError(StatusCode::kFailedPrecondition, command));
-    }
     // The client has cached the table before the damage.
     EXPECT_THAT(sites_.Run<absl::StatusOr<GetResult>>([&](auto on_done) {
       sites_.standby().core->GetRows(*standby_, {PrimaryKey{int64_t{105}}}, 60s, on_done);
     }),
                 HasError(StatusCode::kFailedPrecondition, "damaged"));
+    EXPECT_THAT(ListFindings(), testing::ElementsAre(HasSubstr(command)));
+    for (const bool is_source_lost : {false, true}) {
+      EXPECT_THAT(sites_.Promote({"events", is_source_lost}),
+                  HasError(StatusCode::kFailedPrecondition, command));
+    }
     standby_ = sites_.OpenTable(sites_.standby(), "events");
     EXPECT_THAT(sites_.Scan(sites_.standby(), *standby_),
                 HasError(StatusCode::kFailedPrecondition, "damaged"));
