@@ -17,6 +17,10 @@ The first rewrite was null for a null column, so `NOT BETWEEN` and `IS NOT DISTI
 | Look for such a row with a scan of its own | Reads another snapshot, and needs the column's table through every subquery |
 | Also check a whole second that bounds a range | A report for one day would fail on any table with a thousand rows a second |
 
+The same tester later found that only `column op parameter` was guarded: `coalesce(?, seen)`, a row comparison and a scalar subquery repeated a cursor's row.
+Now any operand that contains the parameter is evaluated with the lowest and the highest dropped digits, and a row between the two fails. A parameter outside all
+comparisons is refused unless it is a whole second.
+
 **Cost.** The check runs in `nyala serve`, so a query with it transfers its matching rows instead of their aggregate. `timestamp-precision=ms` turns it off.
 
 **Tests.** `truncatedTimestampIsRefusedWhereItDecidesTheResult` and `fractionalLimitIsRefused` in `JdbcDriverTest`.

@@ -105,3 +105,18 @@ def test_exception_of_a_signal_handler_ends_the_statement(
     monkeypatch.setattr(StatementContext, "read_scan", interrupt_first_scan)
     with pytest.raises(exception_type):
         client.sql(f"SELECT count(*) FROM {table.name} WHERE {condition.format(table.name)}")
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT id FROM {0} WHERE id = ({1}) ORDER BY id",
+        "SELECT nearest.id FROM {0}, LATERAL ({1}) AS nearest WHERE nearest.id = {0}.id ORDER BY 1",
+    ],
+)
+def test_outer_column_hides_alias_in_qualify(client, table, template):
+    subquery = (
+        "SELECT range AS id FROM range(3) QUALIFY rank() OVER (ORDER BY abs(range - id), range) = 1"
+    )
+    result = client.sql(template.format(table.name, subquery)).read_all()
+    assert result[0].to_pylist() == [0, 1, 2]

@@ -77,11 +77,11 @@ def list_truncated_timestamps(values: Sequence[pa.Scalar]) -> dict[int, Truncate
     """A whole second, as a bound of a range usually is, is unlikely to have been truncated."""
     return {
         index: TruncatedValue(
-            pa.scalar(value.value + 1, value.type),
+            value,
             is_exact_in_ranges=value.value % 1000 == 0,
             message=(
-                f"the JDBC driver truncates parameter {index + 1} to milliseconds, and the column "
-                "has a value within that millisecond; write CAST(? AS VARCHAR)::TIMESTAMP and use "
+                f"the JDBC driver truncates parameter {index + 1} to milliseconds, and the result "
+                "can depend on its microseconds; write CAST(? AS VARCHAR)::TIMESTAMP and use "
                 "setString, or add timestamp-precision=ms to the URL if no parameter has "
                 "microseconds"
             ),

@@ -34,6 +34,11 @@ INFERRED_TYPE_METADATA = {b"nyala:type_origin": b"column"}
 ROW_COUNT_METADATA = {b"nyala:type_origin": b"limit"}
 # The first term is what the tablet servers can evaluate.
 GUARDED_COMPARISON_TEMPLATE = "(a OR b) AND CASE WHEN b THEN error(c) ELSE true END"
+# Whether `a` lies between the values that an operand has with the lowest and the highest of the
+# dropped digits. Neither is ever null. The operand of the second may also fall, or be constant.
+PLAIN_UNDECIDED_TEMPLATE = "a IS NOT NULL AND a >= b AND a <= c"
+UNDECIDED_TEMPLATE = "coalesce(b != c AND (a >= b AND a <= c OR a <= b AND a >= c), false)"
+NULL_TESTS = ("OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL")
 
 
 def describe_statement(client: Client, statement: str) -> tuple[pa.Schema, pa.Schema]:
@@ -67,11 +72,11 @@ def is_row_count(parameter: pa.Field) -> bool:
 
 
 class TruncatedValue(NamedTuple):
-    """A parameter whose true value may be anywhere from its sent value to below `upper_bound`."""
+    """A timestamp parameter whose true value may be up to 999 microseconds higher."""
 
-    upper_bound: pa.Scalar
+    timestamp: pa.Scalar  # In milliseconds.
     is_exact_in_ranges: bool  # Whether only a test for equality must allow for that.
-    message: str  # Of the error if a compared column has a value between the two.
+    message: str  # Of the error if the result depends on those microseconds.
 
 
 def bind_parameters(
@@ -91,34 +96,70 @@ def bind_parameters(
         literals = dict(zip(names, map(_format_literal, values), strict=True))
         if root and truncated_values:
             values_by_name = {names[index]: each for index, each in truncated_values.items()}
-            for node in list(walk_tree(root)):
-                _guard_comparison(session, node, values_by_name)
+            _guard_truncated_values(session, root, values_by_name)
         return _substitute_literals(session, root, literals) if root and names else statement
+
+
+def _guard_truncated_values(
+    session: Session, root: Node, values_by_name: Mapping[str, TruncatedValue]
+) -> None:
+    """Refuses a truncated value outside all comparisons, since any result could depend on it."""
+    for value in _list_uncompared_values(root, values_by_name):
+        if not value.is_exact_in_ranges:
+            raise InvalidArgument(value.message)
+    for node in list(filter(_is_comparison, walk_tree(root))):
+        _guard_comparison(session, node, values_by_name)
+
+
+def _is_comparison(node: Node) -> bool:
+    return bool(_list_operands(node)) and node["type"] != "OPERATOR_COALESCE"
+
+
+def _list_uncompared_values(
+    tree: Node, values_by_name: Mapping[str, TruncatedValue]
+) -> list[TruncatedValue]:
+    """Returns those that `tree` uses outside its comparisons and tests for null."""
+    nodes = walk_tree(tree, lambda node: _is_comparison(node) or node.get("type") in NULL_TESTS)
+    names = [node["identifier"] for node in nodes if _is_parameter(node)]
+    return [values_by_name[name] for name in names if name in values_by_name]
+
+
+def _shift_truncated_values(
+    session: Session, tree: Node, values_by_name: Mapping[str, TruncatedValue], microseconds: int
+) -> Node:
+    """Returns a copy of `tree` with values that are `microseconds` above those that were sent."""
+    copy: Node = json.loads(json.dumps(tree))
+    for node in list(filter(_is_parameter, walk_tree(copy))):
+        if (value := values_by_name.get(node["identifier"])) is not None:
+            sent = value.timestamp
+            shifted = pa.scalar(sent.value * 1000 + microseconds, pa.timestamp("us", sent.type.tz))
+            select = session.syntax.parse_query(f"SELECT {_format_literal(shifted)}")
+            replace_node(node, select["select_list"][0])
+    return copy
 
 
 def _guard_comparison(
     session: Session, node: Node, values_by_name: Mapping[str, TruncatedValue]
 ) -> None:
-    """Makes a comparison of a column with a truncated value fail for an undecidable row."""
-    if node.get("type") == "OPERATOR_COALESCE":
-        return
+    """Makes a comparison fail for a row whose result depends on the digits that were dropped."""
     operands = _list_operands(node)
-    is_range = any(word in str(node.get("type")) for word in ("LESS", "GREATER", "BETWEEN"))
+    is_range = any(word in node["type"] for word in ("LESS", "GREATER", "BETWEEN"))
     create_expression = session.syntax.create_expression
     terms, message = [], ""
     for operand in operands:
-        parameter = operand["child"] if operand["class"] == "CAST" else operand
-        value = values_by_name.get(parameter["identifier"]) if _is_parameter(parameter) else None
-        if value is None or (is_range and value.is_exact_in_ranges):
+        values = _list_uncompared_values(operand, values_by_name)
+        if not (values := [each for each in values if not (is_range and each.is_exact_in_ranges)]):
             continue
-        template = f"a IS NOT NULL AND a > b AND a < {_format_literal(value.upper_bound)}"
+        is_plain = _is_parameter(operand["child"] if operand["class"] == "CAST" else operand)
+        first, last = (
+            _shift_truncated_values(session, operand, values_by_name, each) for each in (1, 999)
+        )
+        template = PLAIN_UNDECIDED_TEMPLATE if is_plain else UNDECIDED_TEMPLATE
         compared_operands = operands[1:] if operand is operands[0] else operands[:1]
         terms += [
-            create_expression(template, a=each, b=dict(parameter))
-            for each in compared_operands
-            if each["class"] == "COLUMN_REF"
+            create_expression(template, a=each, b=first, c=last) for each in compared_operands
         ]
-        message = value.message
+        message = values[0].message
     if terms:
         is_undecided = {
             "class": "CONJUNCTION",
@@ -130,7 +171,7 @@ def _guard_comparison(
             GUARDED_COMPARISON_TEMPLATE,
             a=node | {"alias": ""},
             b=is_undecided if len(terms) > 1 else terms[0],
-            c=create_expression(quote_text(message)),
+            c=session.syntax.parse_query(f"SELECT {quote_text(message)}")["select_list"][0],
         )
         replace_node(node, guarded_comparison)
 

@@ -8,6 +8,7 @@ import duckdb
 import pyarrow as pa
 
 from nyala.conditions import Untranslatable
+from nyala.sql.aliases import find_shadowed_aliases, list_qualify_aliases
 from nyala.sql.arrow_export import read_table
 from nyala.sql.database import Database, Databases
 from nyala.sql.keywords import find_shadowed_keywords
@@ -53,6 +54,7 @@ class Session:
         self.syntax = Syntax(self.connection)
         self.table_reference_count = 0  # In the whole statement.
         self.shadowed_keywords: frozenset[str] = frozenset()
+        self._shadowed_aliases: frozenset[str] = frozenset()
         self._is_in_transaction = False
         self.tables: dict[str, Source] = {}  # By lowercase name.
         self.sources: dict[str, Source] = {}  # By generated name.
@@ -76,9 +78,9 @@ class Session:
         self.table_reference_count = sum(
             node.get("type") in ("BASE_TABLE", "TABLE_FUNCTION") for node in walk_tree(root)
         )
-        self.shadowed_keywords = find_shadowed_keywords(
-            root, (name for source in self.tables.values() for name in source.schema.names)
-        )
+        column_names = [name for source in self.tables.values() for name in source.schema.names]
+        self.shadowed_keywords = find_shadowed_keywords(root, column_names)
+        self._shadowed_aliases = find_shadowed_aliases(root, column_names)
         entries = list(_list_common_tables(root))
         counts = Counter([*self.tables, *(fold_case(entry["key"]) for entry in entries)])
         for entry in entries:
@@ -152,6 +154,10 @@ class Session:
         # Out of its context, a correlated reference to such a name would bind to the function.
         if self.shadowed_keywords and self.shadowed_keywords.intersection(
             map(get_bare_name, walk_tree(query))
+        ):
+            raise Untranslatable
+        if self._shadowed_aliases and self._shadowed_aliases.intersection(
+            list_qualify_aliases(query)
         ):
             raise Untranslatable
         entries = self._collect_definitions(query, ())

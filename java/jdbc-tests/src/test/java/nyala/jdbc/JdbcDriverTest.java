@@ -293,7 +293,13 @@ class JdbcDriverTest {
               "? < seen",
               "seen <= ?",
               "seen NOT IN (?)",
-              "seen = CAST(? AS TIMESTAMP)")) {
+              "seen = CAST(? AS TIMESTAMP)",
+              "seen = coalesce(?, seen)",
+              "(seen, id) > (CAST(? AS TIMESTAMP), 1)",
+              "seen > (SELECT CAST(? AS TIMESTAMP))",
+              "seen IN (SELECT CAST(? AS TIMESTAMP))",
+              "seen - CAST(? AS TIMESTAMP) > INTERVAL 0 SECOND",
+              "seen + INTERVAL 1 DAY > CAST(? AS TIMESTAMP) + INTERVAL 1 DAY")) {
         assertThatThrownBy(() -> runQuery(query + condition, micros), "%s", condition)
             .hasMessageContaining("timestamp-precision=ms");
       }
@@ -301,6 +307,14 @@ class JdbcDriverTest {
       assertThatThrownBy(() -> runQuery(query + "seen BETWEEN ? AND ?", micros, millis))
           .hasMessageContaining("timestamp-precision=ms");
       assertThat(runQuery(query + "seen = ?", millis)).isEqualTo(1L);
+      for (String condition :
+          List.of(
+              "seen = coalesce(?, seen)",
+              "(seen, id) > (CAST(? AS TIMESTAMP), 1)",
+              "seen >= (SELECT CAST(? AS TIMESTAMP))",
+              "id = 1 AND date_trunc('day', seen) = date_trunc('day', CAST(? AS TIMESTAMP))")) {
+        assertThat(runQuery(query + condition + " AND id < 3", millis)).as(condition).isEqualTo(1L);
+      }
       assertThat(runQuery(query + "NOT (seen >= ?)", millis)).isEqualTo(1L);
       assertThat(runQuery(query + "NOT (seen IS NOT DISTINCT FROM ?)", millis)).isEqualTo(2L);
       assertThat(runQuery(query + "? NOT BETWEEN TIMESTAMP '2028-01-01' AND seen", millis))
