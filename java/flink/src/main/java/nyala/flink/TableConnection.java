@@ -158,15 +158,38 @@ final class TableConnection implements AutoCloseable {
       client.setTaskAttempt(attempt);
       return;
     }
-    long schedulerId = SharedFence.generateId();
-    long startTimestamp = attempt.startTimestamp();
-    if (attempt.attemptNumber() == 0) {
-      schedulerId = attempt.schedulerId();
-      String name = "start-" + schedulerId + "-" + layout.clusterId() + "-" + layout.tableId();
-      startTimestamp = JobVariables.createVariables(context).setIfAbsent(name, startTimestamp);
-    }
+    JobVariables variables = JobVariables.createVariables(context);
+    String suffix = "-" + attempt.schedulerId() + "-" + layout.clusterId() + "-" + layout.tableId();
+    TaskAttempt graph =
+        new TaskAttempt(
+            TaskAttempts.hashId(context.getJobInfo().getJobId().toString()),
+            attempt.schedulerId(),
+            variables.setIfAbsent("graph" + suffix, attempt.startTimestamp()),
+            /* taskIndex= */ 0,
+            /* attemptNumber= */ 0);
+    // No earlier graph is confirmed from here on, so the next timestamp fences all of its writes.
+    confirmAttempt(jobMaster, graph, /* inAllRanges= */ false);
+    long startTimestamp = table.readLatestTimestamp(null);
+    confirmAttempt(jobMaster, graph, /* inAllRanges= */ false);
+    boolean isRetry = attempt.attemptNumber() > 0;
     SharedFence.fenceWriter(
-        client, table, writer, schedulerId, startTimestamp, jobMaster::checkAttemptIsCurrent);
+        client,
+        table,
+        writer,
+        isRetry ? SharedFence.generateId() : attempt.schedulerId(),
+        isRetry ? startTimestamp : variables.setIfAbsent("start" + suffix, startTimestamp),
+        () -> confirmAttempt(jobMaster, graph, /* inAllRanges= */ true));
+  }
+
+  /** A job master that was paused does not know of its successor, so the table is asked too. */
+  private void confirmAttempt(JobMasterProbe jobMaster, TaskAttempt graph, boolean inAllRanges) {
+    jobMaster.checkAttemptIsCurrent();
+    try (AttemptRecorder recorder = new AttemptRecorder(sink)) {
+      if (!recorder.recordAttempt(graph, inAllRanges)) {
+        throw new IllegalStateException(
+            "attempt " + jobMaster.attemptId() + " is superseded by a later execution graph");
+      }
+    }
   }
 
   /** {@code batch} is from a checkpoint of another statement, or the table has been altered. */

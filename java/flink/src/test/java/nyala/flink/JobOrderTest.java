@@ -17,8 +17,8 @@ import org.apache.flink.api.connector.sink2.SinkWriter;
 import org.apache.flink.api.connector.sink2.WriterInitContext;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.core.execution.JobClient;
+import org.apache.flink.runtime.jobgraph.JobGraph;
 import org.apache.flink.runtime.minicluster.MiniCluster;
-import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
 import org.apache.flink.streaming.api.connector.sink2.SupportsPreWriteTopology;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
@@ -114,12 +114,7 @@ class JobOrderTest extends SinkTestBase {
   void lateWriteOfEndedJobDoesNotOverwriteLaterJob() throws Exception {
     var job = createSerialJob();
     createUnboundedIndexes(job).sinkTo(new ExposedSink(createSink(), false));
-    var configuration =
-        new MiniClusterConfiguration.Builder()
-            .setConfiguration(new Configuration((Configuration) job.getConfiguration()))
-            .withRandomPorts()
-            .build();
-    try (MiniCluster flink = new MiniCluster(configuration)) {
+    try (MiniCluster flink = createFlinkCluster(job)) {
       flink.start();
       JobID jobId = flink.submitJob(job.getStreamGraph().getJobGraph()).get().getJobID();
       var result = flink.requestJobResult(jobId);
@@ -134,6 +129,33 @@ class JobOrderTest extends SinkTestBase {
       assertThatThrownBy(() -> WRITER.get().flush(false)).hasMessageContaining("is superseded");
     }
     assertThat(readEvent(1)).isEqualTo("later");
+  }
+
+  /** The first job master still confirms its attempt, as one does that resumes after a failover. */
+  @Test
+  void replacedJobMasterDoesNotLetItsSubtaskOverwriteRows() throws Exception {
+    var job = createSerialJob();
+    createUnboundedIndexes(job).sinkTo(new ExposedSink(createSink(), false));
+    JobGraph graph = job.getStreamGraph().getJobGraph();
+    try (MiniCluster first = createFlinkCluster(job);
+        MiniCluster second = createFlinkCluster(job);
+        NyalaSinkWriter<Long> oldWriter = startGraph(first, graph);
+        NyalaSinkWriter<Long> newWriter = startGraph(second, graph)) {
+      writeChanges(newWriter, 201);
+      assertThatThrownBy(() -> writeChanges(oldWriter, 101)).hasMessageContaining("is superseded");
+    }
+    assertThat(readEvent(1)).isEqualTo("2");
+  }
+
+  private static NyalaSinkWriter<Long> startGraph(MiniCluster flink, JobGraph graph)
+      throws Exception {
+    flink.start();
+    var result = flink.requestJobResult(flink.submitJob(graph).get().getJobID());
+    while (WRITER.get() == null) {
+      assertThat(result).isNotDone();
+      Thread.sleep(50);
+    }
+    return WRITER.getAndSet(null);
   }
 
   /** The later job has written to one tablet, so each write is refused only in part. */

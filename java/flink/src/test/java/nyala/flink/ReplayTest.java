@@ -22,7 +22,6 @@ import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.jobgraph.JobGraph;
 import org.apache.flink.runtime.minicluster.MiniCluster;
-import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
@@ -420,13 +419,8 @@ class ReplayTest extends SinkTestBase {
     var job = createJob();
     job.fromSequence(1, 1).sinkTo(createIdSink(name));
     JobGraph graph = job.getStreamGraph().getJobGraph();
-    var configuration =
-        new MiniClusterConfiguration.Builder()
-            .setConfiguration(new Configuration((Configuration) job.getConfiguration()))
-            .withRandomPorts()
-            .build();
-    try (MiniCluster first = new MiniCluster(configuration);
-        MiniCluster second = new MiniCluster(configuration)) {
+    try (MiniCluster first = createFlinkCluster(job);
+        MiniCluster second = createFlinkCluster(job)) {
       first.start();
       first.executeJobBlocking(graph);
       second.start();

@@ -11,9 +11,12 @@ import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.connector.source.util.ratelimit.RateLimiterStrategy;
+import org.apache.flink.configuration.Configuration;
 import org.apache.flink.connector.datagen.source.DataGeneratorSource;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.runtime.minicluster.MiniCluster;
+import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.table.api.PlanReference;
@@ -82,6 +85,15 @@ abstract class SinkTestBase {
 
   static StreamExecutionEnvironment createSerialJob() {
     return StreamExecutionEnvironment.getExecutionEnvironment().setParallelism(1);
+  }
+
+  /** Unlike the cluster of an environment, it outlives its job. */
+  static MiniCluster createFlinkCluster(StreamExecutionEnvironment job) {
+    return new MiniCluster(
+        new MiniClusterConfiguration.Builder()
+            .setConfiguration(new Configuration((Configuration) job.getConfiguration()))
+            .withRandomPorts()
+            .build());
   }
 
   static void createChangesView(

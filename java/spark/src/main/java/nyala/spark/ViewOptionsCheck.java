@@ -1,5 +1,6 @@
 package nyala.spark;
 
+import java.util.Optional;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.SparkSessionExtensionsProvider;
@@ -87,18 +88,23 @@ public final class ViewOptionsCheck implements SparkSessionExtensionsProvider {
     private void inspectWrite(LogicalPlan target, LogicalPlan query) {
       if (!target.resolved()) {
         checkRelation(target);
+        findRelation(target)
+            .ifPresent(relation -> DefaultKeywordCheck.checkInsert(session, relation, query));
         AppendRule.tagQueryAliases(query);
       }
     }
 
     private void checkRelation(LogicalPlan node) {
-      if (node instanceof UnresolvedRelation relation) {
-        checkOptions(relation);
-      } else if (node instanceof UnresolvedInsertTarget target) {
-        checkOptions(
+      findRelation(node).ifPresent(this::checkOptions);
+    }
+
+    private static Optional<UnresolvedRelation> findRelation(LogicalPlan node) {
+      if (node instanceof UnresolvedInsertTarget target) {
+        return Optional.of(
             new UnresolvedRelation(target.multipartIdentifier(), target.options(), false)
                 .requireWritePrivileges(target.writePrivileges()));
       }
+      return node instanceof UnresolvedRelation relation ? Optional.of(relation) : Optional.empty();
     }
 
     /** A view of SQL text has no stored plan, so this analyzes {@code relation} by itself. */

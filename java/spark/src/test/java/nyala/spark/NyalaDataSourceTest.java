@@ -759,6 +759,23 @@ class NyalaDataSourceTest {
   }
 
   @Test
+  void defaultKeywordIsRefused() {
+    final Table table = createView("defaulted", "--column amount:int32");
+    spark.sql("CREATE TABLE defaulted_table" + formatSource("defaulted"));
+    for (String statement :
+        List.of(
+            "INSERT INTO defaulted VALUES (1, DEFAULT)",
+            "INSERT INTO defaulted_table (amount, id) VALUES (2, 2), (default, 1)",
+            "INSERT INTO defaulted_table SELECT id, DEFAULT FROM range(2)",
+            "WITH t AS (SELECT 1 id) INSERT INTO defaulted SELECT id, DEFAULT FROM t")) {
+      assertThatThrownBy(() -> spark.sql(statement), "%s", statement)
+          .hasMessageContaining("null for DEFAULT");
+    }
+    spark.sql("INSERT INTO defaulted SELECT 1, default FROM VALUES 5 AS t(default)");
+    assertThat(table.getRow(1).orElseThrow()).containsEntry("amount", 5);
+  }
+
+  @Test
   void timeTravelIsRefused() {
     spark.sql("CREATE TABLE travel_table" + formatSource("stored"));
     spark.sql("CREATE VIEW travel_view AS SELECT id FROM travel_table");
