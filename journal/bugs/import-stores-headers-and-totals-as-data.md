@@ -39,3 +39,5 @@ Another independent model tester found these, also with exit status 0.
 | `Lima \| 6` had the key `Lima ` | Spaces before a separator are removed if the header has them |
 | `Total,11,#DIV/0!`, `3,Total,11` and a last row `,11` were stored | Each is a total. One without a label must be the exact sum. |
 | The files that a killed Spark stream had not committed were imported twice | Its log selects the files |
+| A subdirectory of a Delta Lake table, and any Iceberg table, was imported with its deleted rows | The parents are searched for a transaction log too |
+| In a file of one column, a value that equals its name was skipped as a header | It is rejected, as in a file of only text |

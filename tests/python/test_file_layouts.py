@@ -71,6 +71,15 @@ def test_uncommitted_files_of_a_spark_stream_are_left_out(tmp_path):
     assert list_data_files(tmp_path) == paths[:2]
 
 
+@pytest.mark.parametrize("log_name", ["_delta_log/0.json", "metadata/v1.metadata.json"])
+def test_subdirectory_of_a_table_with_a_transaction_log_is_refused(tmp_path, log_name):
+    for name in (log_name, "data/day=1/part-0.csv"):
+        (tmp_path / name).parent.mkdir(parents=True)
+        (tmp_path / name).write_text("id\n1\n")
+    with pytest.raises(nyala.InvalidArgument, match="deleted rows"):
+        list_data_files(tmp_path / "data/day=1")
+
+
 def test_directory_without_plain_files_is_refused(tmp_path):
     with pytest.raises(nyala.InvalidArgument, match="no data files"):
         list_data_files(tmp_path)

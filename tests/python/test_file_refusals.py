@@ -291,6 +291,11 @@ def test_row_of_missing_values_is_no_header(read_csv, row):
     assert (len(rows), rejections) == (3, {})
 
 
+def test_name_in_a_single_column_is_not_skipped(read_csv):
+    rows, rejections = read_csv('"id"\n"1"\n"2"\n"id"\n"3"\n')
+    assert len(rows) == 3 and "--repeated-headers" in rejections[4]
+
+
 def test_data_row_with_the_name_of_a_column_is_no_header(read_csv):
     text = "id,count\nname,5\nid,7\ncount,NA\nsize,2\n"
     assert read_csv(text) == ([("name", 5), ("id", 7), ("count", None), ("size", 2)], {})

@@ -261,7 +261,9 @@ class CsvSource(Source):
                 f"of another order than row {self._header.row_number}; import each part as a file "
                 "of its own, or pass --repeated-headers keep if the row is data"
             )
-        if self.options.repeated_headers == "skip" or self._number_names:
+        # A single text column with numbers may also have its name as a value.
+        is_certain = self._number_names and len(self._names) > 1
+        if self.options.repeated_headers == "skip" or is_certain:
             chunk.add_notice(SKIPPED_HEADER_NOTICE, indexes)
             chunk.remove_rows(indexes)
             return

@@ -10,7 +10,8 @@ from urllib.parse import unquote
 from nyala.errors import InvalidArgument
 
 NULL_PARTITION_TEXT = "__HIVE_DEFAULT_PARTITION__"
-TRANSACTION_LOG_NAMES = ("_delta_log", ".hoodie")
+# Of Delta Lake, Hudi and Iceberg.
+TRANSACTION_LOG_PATTERNS = ("_delta_log", ".hoodie", "metadata/*.metadata.json")
 STREAMING_LOG_NAME = "_spark_metadata"
 
 
@@ -50,9 +51,20 @@ def list_data_files(path: Path) -> list[Path]:
         raise InvalidArgument(
             f"{path} is not a regular file; an import can read a file more than once"
         )
+    for directory in path.resolve().parents:
+        _check_no_transaction_log(directory)
     if paths := list(_walk_directory(path)):
         return paths
     raise InvalidArgument(f"the directory {path} has no data files")
+
+
+def _check_no_transaction_log(directory: Path) -> None:
+    for pattern in TRANSACTION_LOG_PATTERNS:
+        if log_path := next(directory.glob(pattern), None):
+            raise InvalidArgument(
+                f"{directory} has the transaction log {log_path.relative_to(directory)}, so its "
+                "files may hold deleted rows; export that table as plain Parquet first"
+            )
 
 
 def _read_committed_names(log_directory: Path) -> set[str]:
@@ -78,12 +90,8 @@ def _walk_directory(directory: Path) -> Iterator[Path]:
 
 
 def _list_visible_files(directory: Path) -> Iterator[Path]:
+    _check_no_transaction_log(directory)
     for path in sorted(directory.iterdir()):
-        if path.name in TRANSACTION_LOG_NAMES:
-            raise InvalidArgument(
-                f"{directory} has the transaction log {path.name}, so its files may hold deleted "
-                "rows; export that table as plain Parquet first"
-            )
         is_partition = "=" in path.name and path.is_dir()
         if path.name.startswith(("_", ".")) and not is_partition:  # _SUCCESS, .part-0.crc
             continue
