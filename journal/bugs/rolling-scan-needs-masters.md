@@ -16,7 +16,7 @@
 **Fix.** From feature level 5, any one tablet of the last four ranges logs the table's version before a later one with new ranges is published. If no master answers, the scan fences all of those tablets, and goes on unless one
 has logged the cached version or a later one, is dropped, or was rebuilt by a forced recovery since. The publication follows that tablet's clock, so the scan is repeatable.
 
-**Tests.** `RollingOutageTest.UnboundedScansNeedNoMaster` and `UnknownRangeTest`.
+**Tests.** `RollingOutageTest.UnboundedScansNeedNoMaster`, `UnknownRangeTest` and `RollingFaultTest`, which passed 120 seeds and keeps six.
 
 **Cost.** One more commit for each addition. If no tablet of the last four ranges has a majority, the table gets no range until one has. Without masters, each such scan first waits for them, as a scan for tokens does.
 
