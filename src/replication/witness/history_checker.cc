@@ -49,7 +49,7 @@ proto::HistoryCheckResult HistoryChecker::CheckBootHistory(ServerId server_id,
   const proto::WitnessRecord& known = positions_[server_id];
   const HistoryRelation relation = CompareHistory(history, known);
   if (relation != HistoryRelation::kContainsRecord) {
-    environment_.runtime.metrics.CountEvent("rollbacks_witnessed_total");
+    RecordRefusal(history, known);
     // Only the rollback of several machines gets a boot confirmed without a witnessed position.
     return relation == HistoryRelation::kOverridesRecord ? proto::HISTORY_DIVERGED
                                                          : GetContradictionResult(history);
@@ -59,6 +59,14 @@ proto::HistoryCheckResult HistoryChecker::CheckBootHistory(ServerId server_id,
   }
   RecordPosition(server_id, BootId(boot_id), history.witnessed_offset());
   return proto::HISTORY_ACCEPTED;
+}
+
+void HistoryChecker::RecordRefusal(const proto::BootHistory& history,
+                                   const proto::WitnessRecord& record) {
+  if (IsConfirmed(history)) last_divergence_time_ = environment_.GetTime();
+  if (!IsSuperseded(history, record)) {
+    environment_.runtime.metrics.CountEvent("rollbacks_witnessed_total");
+  }
 }
 
 uint64_t HistoryChecker::GetAnnouncedOffset(ServerId server_id, BootId boot_id) const {

@@ -26,6 +26,11 @@ HistoryRelation CompareHistory(const proto::BootHistory& history,
   return HistoryRelation::kLacksRecord;
 }
 
+bool IsSuperseded(const proto::BootHistory& history, const proto::WitnessRecord& record) {
+  const uint64_t boot_id = history.positions().rbegin()->boot_id();
+  return std::ranges::count(record.earlier_boot_ids(), boot_id) != 0;
+}
+
 bool IsConfirmed(const proto::BootHistory& history) {
   return std::cmp_greater_equal(history.confirmed_boot_count(), history.positions_size());
 }

@@ -17,6 +17,10 @@ enum class HistoryRelation : uint8_t {
 HistoryRelation CompareHistory(const proto::BootHistory& history,
                                const proto::WitnessRecord& record);
 
+// Whether `record` is of a boot that has started from the last one of `history`. That one has then
+// lost nothing: its message was delayed, or a copy of its disk was started.
+bool IsSuperseded(const proto::BootHistory& history, const proto::WitnessRecord& record);
+
 // Whether the last boot of `history` is.
 bool IsConfirmed(const proto::BootHistory& history);
 

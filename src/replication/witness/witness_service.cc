@@ -73,7 +73,7 @@ proto::HistoryCheckResult WitnessService::RecordPosition(const proto::WitnessReq
   proto::WitnessRecord& record = records_[server_id];
   // No quorum has had a position that a confirmed boot overrides.
   if (CompareHistory(history, record) == HistoryRelation::kLacksRecord) {
-    environment_.runtime.metrics.CountEvent("rollbacks_witnessed_total");
+    history_checker_.RecordRefusal(history, record);
     return GetContradictionResult(history);
   }
   const proto::LogPosition& position = *history.positions().rbegin();

@@ -55,6 +55,100 @@ TEST_P(DuplicateBootTest, SupersededBootConfirmsNoRead) {
   EXPECT_EQ(reader.GetAmount(0), 1);
 }
 
+// The copy ends before the masters can confirm its boot.
+class BriefDuplicateBootTest : public SimulatedClusterFixture {
+ protected:
+  BriefDuplicateBootTest() : SimulatedClusterFixture(/*tserver_count=*/6) {}
+
+  SimulatedNode& GetServer(int index) { return GetNode(absl::StrCat("tserver", index)); }
+
+  void SetUp() override {
+    SimulatedClusterFixture::SetUp();
+    for (const int index : {4, 5}) GetServer(index).Crash(CrashKind::kKill);
+    world().RunFor(15s);
+  }
+
+  // The servers from index 4 on run the copies of the first `server_count`.
+  void RunCopiesBriefly(int server_count) {
+    world().RunFor(5s);
+    for (int index = 0; index < server_count; ++index) {
+      GetServer(index).Pause();
+      for (const char* name : {"master0", "master1"}) {
+        world().network().SetLinkBlocked(GetServer(4 + index).name(), name, true);
+      }
+      GetServer(4 + index).disk().RestoreImage(GetServer(index).disk().SaveImage());
+    }
+    GetServer(3).Pause();
+    for (int index = 0; index < server_count; ++index) GetServer(4 + index).Start();
+    world().RunFor(200ms);
+    for (int index = 0; index < server_count; ++index) {
+      GetServer(4 + index).Crash(CrashKind::kKill);
+      GetServer(index).Resume();
+    }
+    GetServer(3).Resume();
+  }
+
+  uint64_t GetServerId(int index) {
+    for (const TabletServerStatus& server : client().CheckCluster().status.tservers) {
+      if (server.is_live && server.address == GetServer(index).name() + ":7051") {
+        return server.server_id;
+      }
+    }
+    return 0;
+  }
+
+  int64_t CountWitnessedRollbacks() {
+    int64_t count = 0;
+    for (const auto& node : world().nodes()) {
+      count += node->metrics().GetMetric("rollbacks_witnessed_total").value();
+    }
+    return count;
+  }
+};
+
+TEST_F(BriefDuplicateBootTest, OriginalRejoinsAsANewServer) {
+  CreateTable(DefineHashTable(12), MakePairs(0, 100));
+  const uint64_t server_id = GetServerId(0);
+  RunCopiesBriefly(1);
+  world().RunFor(3s);
+  EXPECT_EQ(CountWitnessedRollbacks(), 0);
+  world().RunFor(90s);
+  EXPECT_NE(GetServerId(0), server_id);
+  EXPECT_THAT(client().CheckCluster().problems, testing::IsEmpty());
+  GetServer(1).Crash(CrashKind::kKill);
+  EXPECT_THAT(client().Write(Operation::kIncrement, MakePairs(0, 100, 1), 10s), IsOk());
+  EXPECT_EQ(client().ScanSorted().value(), MakePairs(0, 100, 1));
+}
+
+TEST_F(BriefDuplicateBootTest, OriginalKeepsItsReplicasWhileATabletLacksAVoter) {
+  CreateTable(DefineHashTable(12), MakePairs(0, 100));
+  const uint64_t server_id = GetServerId(0);
+  RunCopiesBriefly(1);
+  GetServer(1).Crash(CrashKind::kKill);
+  world().RunFor(20s);
+  EXPECT_EQ(GetServerId(0), server_id);
+  GetServer(1).Start();
+  world().RunFor(20s);
+  EXPECT_NE(GetServerId(0), server_id);
+}
+
+TEST_F(BriefDuplicateBootTest, OriginalKeepsASoleReplica) {
+  TableDefinition definition = DefineHashTable(12);
+  definition.replication_factor = 1;
+  CreateTable(definition, MakePairs(0, 100));
+  RunCopiesBriefly(1);
+  world().RunFor(30s);
+  EXPECT_EQ(client().ScanSorted().value(), MakePairs(0, 100));
+}
+
+TEST_F(BriefDuplicateBootTest, TwoOriginalsKeepTheirReplicas) {
+  CreateTable(DefineHashTable(12), MakePairs(0, 100));
+  const std::pair server_ids(GetServerId(0), GetServerId(1));
+  RunCopiesBriefly(2);
+  world().RunFor(30s);
+  EXPECT_EQ(std::pair(GetServerId(0), GetServerId(1)), server_ids);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, DuplicateBootTest, testing::Range<uint64_t>(1, 9));
 
 }  // namespace
