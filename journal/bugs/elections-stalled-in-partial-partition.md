@@ -16,7 +16,7 @@ showed two causes.
 That change gave a slow server 750 ms to hand over a leadership that it had just won, and helped 3 of 36 seeds. Refusing the
 pre-votes of degraded servers with equal logs helped one seed, and made twelve about 0.4 s slower.
 
-**Still open.** With a delay of 40 ms in both directions, requests take 1.5 to 2.8 s. The cut-off server can still get a
+**Left for [a later fix](cut-off-leader-with-a-delayed-follower.md).** With a delay of 40 ms in both directions, requests take 1.5 to 2.8 s. The cut-off server can still get a
 vote that it cannot use, and the handover takes two elections through the slow server. Nothing was run on real machines.
 
 **Tests.** The transcripts `overdue_longer_log_wins_without_another_quorum` and

@@ -54,6 +54,15 @@ DegradationStatusMap CollectCandidates(ServerId self_id, const ReportMap& report
       }
     }
   }
+  for (const auto& [reporter_id, report] : reports) {
+    for (const proto::Degradation& observation : report->observations()) {
+      const auto candidate = candidates.find(ServerId(observation.server_id()));
+      if (candidate != candidates.end() &&
+          observation.reason() == proto::Degradation::UNREACHABLE_FOR_PEERS) {
+        candidate->second.cut_off_observer_ids.insert(reporter_id);
+      }
+    }
+  }
   return candidates;
 }
 

@@ -14,7 +14,8 @@ struct DegradationStatus {
   proto::Degradation degradation;
   // Enough servers observe it. Otherwise the degraded server has said so itself, or is this server.
   bool has_quorum = false;
-  MonotonicTime start_time;  // Set by HealthMonitor.
+  MonotonicTime start_time;                        // Set by HealthMonitor.
+  absl::btree_set<ServerId> cut_off_observer_ids;  // Those that report UNREACHABLE_FOR_PEERS.
 };
 
 using DegradationStatusMap = absl::btree_map<ServerId, DegradationStatus>;

@@ -42,12 +42,13 @@ constexpr int kAddressProbeRoundTripCount = 8;
 
 HealthMonitor::HealthMonitor(HostEnvironment& environment, const ServerState& server_state,
                              PeerTransport& transport, const Liveness& liveness,
-                             VerdictCallback on_verdict)
+                             VerdictCallback on_verdict, VerdictCallback on_new_cut_off_observer)
     : environment_(environment),
       server_state_(server_state),
       transport_(transport),
       liveness_(liveness),
       on_verdict_(std::move(on_verdict)),
+      on_new_cut_off_observer_(std::move(on_new_cut_off_observer)),
       address_prober_(environment.runtime) {}
 
 void HealthMonitor::Start() {
@@ -379,6 +380,10 @@ void HealthMonitor::ApplyDegradationStatuses(DegradationStatusMap verdicts) {
     }
     if (is_new || (verdict.has_quorum && !old_verdict->second.has_quorum)) {
       on_verdict_(server_id);
+    } else if (verdict.has_quorum &&
+               !std::ranges::includes(old_verdict->second.cut_off_observer_ids,
+                                      verdict.cut_off_observer_ids)) {
+      on_new_cut_off_observer_(server_id);
     }
   }
 }

@@ -23,7 +23,8 @@ class HealthMonitor {
   using VerdictCallback = absl::AnyInvocable<void(ServerId)>;
 
   HealthMonitor(HostEnvironment& environment, const ServerState& server_state,
-                PeerTransport& transport, const Liveness& liveness, VerdictCallback on_verdict);
+                PeerTransport& transport, const Liveness& liveness, VerdictCallback on_verdict,
+                VerdictCallback on_new_cut_off_observer);
 
   // Also makes this server relay its clients' requests.
   void Start();
@@ -85,6 +86,7 @@ class HealthMonitor {
   PeerTransport& transport_;
   const Liveness& liveness_;
   VerdictCallback on_verdict_;
+  VerdictCallback on_new_cut_off_observer_;  // Of a verdict that has a quorum.
   std::map<ServerId, Peer> peers_;
   OutlierDetector round_trips_{
       {.min_slow_delay = 15ms, .max_slow_time = 100ms, .leak_divisor = 25}};

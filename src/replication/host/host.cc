@@ -482,8 +482,14 @@ class AssembledHost final : public Host {
   CopyReceiver copy_receiver_{replicas_, *data_.extent_store};
   std::optional<CopySource> copy_source_;
   HealthMonitor health_{
-      environment_, server_state_, transport_, liveness_,
-      [this](ServerId server_id) { ApplyHealthVerdict(replicas_, health_.verdicts(), server_id); }};
+      environment_,
+      server_state_,
+      transport_,
+      liveness_,
+      [this](ServerId server_id) { ApplyHealthVerdict(replicas_, health_.verdicts(), server_id); },
+      [this](ServerId server_id) {
+        TakeOverWithoutRivals(replicas_, health_.verdicts(), server_id);
+      }};
   WitnessReachability witness_reachability_{
       environment_, liveness_, publisher_,
       [this](bool is_cut_off) { replicas_.SetCutOffFromWitnesses(is_cut_off); }};

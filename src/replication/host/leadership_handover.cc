@@ -1,6 +1,7 @@
 #include "replication/host/leadership_handover.h"
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 namespace nyala::replication {
@@ -14,6 +15,8 @@ constexpr Duration kMinTakeoverInterval = 15ms;
 constexpr int kTakeoverResponseTimeCount = 2;
 constexpr int kFastTakeoverAttemptCount = 12;
 constexpr Duration kSlowTakeoverInterval = 250ms;
+// Two for an election, three to bring a follower up to date, and three for a repeated request.
+constexpr int kResponseTimeCountBeforeHandover = 8;
 
 void WaitForNewLeaders(HostEnvironment& environment, ReplicaSet& replicas,
                        std::vector<TabletId> tablet_ids, MonotonicTime deadline, Task on_done) {
@@ -36,14 +39,31 @@ void WaitForNewLeaders(HostEnvironment& environment, ReplicaSet& replicas,
       });
 }
 
+// The successor of a slow server would need that server for each commit, so the requests that have
+// waited for one election are served before the next.
+void PostponeHandover(ReplicaSet& replicas, HostedReplica& replica) {
+  const ReplicaDependencies& dependencies = replicas.dependencies();
+  replica.GetGroupForInput().SetAvoidsLeadership(false);
+  dependencies.environment.runtime.executor.ScheduleTimer(
+      dependencies.environment.GetTime() +
+          kResponseTimeCountBeforeHandover * dependencies.liveness.typical_response_time(),
+      [&replicas, tablet_id = replica.GetTabletId()] {
+        if (HostedReplica* found = replicas.FindReplica(tablet_id)) {
+          found->UpdateLeadershipAvoidance();
+        }
+      });
+}
+
 // A TimeoutNow from a slow leader would wait in the queue that makes it slow, so its followers do
 // not wait for one. The first healthy voter makes the even attempts, and the others the odd ones.
+// A voter without a rival makes all of them, and also those that have no `attempt_index`.
 void TakeOverLeaderships(ReplicaSet& replicas, const DegradationStatusMap& verdicts,
-                         ServerId leader_id, int attempt_index) {
+                         ServerId leader_id, std::optional<int> attempt_index) {
+  const DegradationStatus& verdict = verdicts.at(leader_id);
   // A replica that avoids leadership may be the only link between the leader and the successor. It
   // then takes over in order to hand over.
   if (replicas.AvoidsLeaderships() &&
-      verdicts.at(leader_id).degradation.reason() != proto::Degradation::UNREACHABLE_FOR_PEERS) {
+      verdict.degradation.reason() != proto::Degradation::UNREACHABLE_FOR_PEERS) {
     return;
   }
   const Liveness& liveness = replicas.dependencies().liveness;
@@ -69,13 +89,28 @@ void TakeOverLeaderships(ReplicaSet& replicas, const DegradationStatusMap& verdi
     });
     if (successor == members.end()) successor = std::ranges::find_if(members, is_healthy_voter);
     if (successor == members.end()) continue;
-    // A leader with a longer log refuses its vote, so its own handover is quicker then.
+    // A voter that does not hear the leader only sends pre-votes, which this one refuses.
+    const bool has_rival = std::ranges::any_of(members, [&](const raft::Member& member) {
+      return member.id != group.self() && is_healthy_voter(member) &&
+             !verdict.cut_off_observer_ids.contains(member.id.server_id);
+    });
+    if (has_rival &&
+        (!attempt_index || (successor->id == group.self()) != (*attempt_index % 2 == 0))) {
+      continue;
+    }
+    // A leader with a longer log refuses its vote, so its own handover is quicker then. A slow one
+    // would only be deposed, since its vote takes as long as its handover.
     const bool needs_vote_of_leader = !configuration.HasQuorum([&](size_t member_index) {
       return members[member_index].id == group.self() || is_healthy_voter(members[member_index]);
     });
-    if ((successor->id == group.self()) == (attempt_index % 2 == 0) &&
-        (!needs_vote_of_leader || attempt_index >= kFastTakeoverAttemptCount)) {
-      replica->GetGroupForInput().Campaign();
+    if (needs_vote_of_leader &&
+        (attempt_index.value_or(0) < kFastTakeoverAttemptCount ||
+         verdict.degradation.reason() == proto::Degradation::SLOW_RESPONSES)) {
+      continue;
+    }
+    replica->GetGroupForInput().Campaign();
+    if (!has_rival && replicas.degradation_reason() == proto::Degradation::SLOW_RESPONSES) {
+      PostponeHandover(replicas, *replica);
     }
   }
 }
@@ -145,6 +180,12 @@ void ApplyHealthVerdict(ReplicaSet& replicas, const DegradationStatusMap& verdic
     // Whatever the reason: new connections also fail on a congested link, which delays a handover.
     ScheduleTakeover(replicas, verdicts, server_id, /*attempt_index=*/are_messages_late ? 1 : 0);
   }
+}
+
+void TakeOverWithoutRivals(ReplicaSet& replicas, const DegradationStatusMap& verdicts,
+                           ServerId leader_id) {
+  if (leader_id == replicas.dependencies().server_state.server_id()) return;
+  TakeOverLeaderships(replicas, verdicts, leader_id, /*attempt_index=*/std::nullopt);
 }
 
 }  // namespace nyala::replication

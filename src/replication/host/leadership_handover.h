@@ -17,4 +17,8 @@ void ApplyHealthVerdict(ReplicaSet& replicas, const DegradationStatusMap& verdic
 // Whether the server is degraded in a way that delays its answers to a leader.
 bool AreAcknowledgementsLate(const DegradationStatusMap& verdicts, ServerId server_id);
 
+// Campaigns for the tablets of the degraded `leader_id` in which no other healthy voter hears it.
+void TakeOverWithoutRivals(ReplicaSet& replicas, const DegradationStatusMap& verdicts,
+                           ServerId leader_id);
+
 }  // namespace nyala::replication

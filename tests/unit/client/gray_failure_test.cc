@@ -330,7 +330,6 @@ TEST_P(GrayFailureTest, KnownIssueCutOffServerAndADelayedOneExceed300Millisecond
   RunTimingDependentCheck([&] { ExpectLatencyIsBounded(); });
 }
 
-// An expected failure: it is skipped while the known issue shows.
 TEST_P(GrayFailureTest, CutOffServerAndOneThatIsDelayedInBothDirections) {
   ImpairLinks("tserver7", "", {.delay = 40ms});
   ImpairLinks("", "tserver7", {.delay = 40ms});
@@ -338,7 +337,7 @@ TEST_P(GrayFailureTest, CutOffServerAndOneThatIsDelayedInBothDirections) {
   for (int index = 1; index <= 4; ++index) BlockLinks("tserver0", absl::StrCat("tserver", index));
   Samples samples = RunLoad(2s);
   ExpectDemotedServers({"tserver0", "tserver7"});
-  if (GetPercentile(samples["get"], 100) > 1s) GTEST_SKIP() << "a get took over 1 s";
+  EXPECT_LE(GetPercentile(samples["get"], 100) / 1ms, 1000);
 }
 
 TEST_P(GrayFailureTest, SlowLink) {
