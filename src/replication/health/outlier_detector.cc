@@ -64,15 +64,17 @@ void OutlierDetector::Evaluate(MonotonicTime now, Duration normal_delay) {
         options_.samples_running_operation) {
       AddSlowTime(server_id, peer, slow_delay, /*is_stall=*/false);
     }
+    const bool was_slow = std::exchange(peer.was_slow, *delay > slow_delay);
     if (peer.is_excused || *delay <= slow_delay) {
       ChangeBucketLevel(peer, -elapsed / options_.leak_divisor);
       continue;
     }
     const double weight = std::min(1.0, *delay / (kFullWeightFactor * slow_delay));
     const Duration slow_time = std::min(elapsed, *delay) - std::exchange(peer.counted_outage, {});
+    // A stall of any length gives one slow sample, and a delay gives them in a row.
     AddSlowTime(server_id, peer,
                 std::chrono::duration_cast<Duration>(weight * std::max<Duration>(slow_time, 0s)),
-                /*is_stall=*/elapsed >= kMinStallDuration);
+                /*is_stall=*/!was_slow || elapsed >= kMinStallDuration);
   }
 }
 

@@ -37,7 +37,8 @@ class OutlierDetector {
   // Judges the samples since the last call together. None below `normal_delay` is slow.
   void Evaluate(MonotonicTime now, Duration normal_delay = {});
 
-  // The share of an outage, or of a long gap between two samples, that fills a bucket.
+  // The share of an outage, a long gap between two samples, or a single slow one that fills a
+  // bucket.
   void set_stall_weight(double weight) { stall_weight_ = weight; }
 
   bool IsOutlier(ServerId server_id) const;
@@ -54,6 +55,7 @@ class OutlierDetector {
     MonotonicTime last_slow_time;
     MonotonicTime last_normal_time;  // When it last was no outlier.
     bool is_outlier = false;
+    bool was_slow = false;         // Its last evaluated sample.
     bool had_full_weight = false;  // Its last sample.
     bool is_excused = false;       // Applies to `pending_delay`.
     bool is_in_outage = false;     // Its peak is then stale.
