@@ -23,6 +23,9 @@ Three flaws were found before the first run:
 - A checkpoint can hold an older savepoint's batch beside its own. The committer therefore skips a superseded batch, and only the writer refuses.
 - A query also raises the record. The writer's query would have made a committer skip a batch that nobody had written, so each has its own record.
 
+A later reading found a fourth. The committer took the final write of a job without checkpoints for a restore. If another job had been
+restored from its savepoint, it skipped all of its rows, and succeeded (`finalWriteIsNotSkippedAfterAnotherJobHasRestoredItsSavepoint`).
+
 A subtask that a rescaling adds has a new lineage, which the savepoint does not know. So the first checkpoint after a rescaling advances all restored ones.
 
 **Cost.** Two writes without rows for each subtask and checkpoint with changes, to the first tablet of the last range. A restore sends two to one tablet of

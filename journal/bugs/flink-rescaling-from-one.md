@@ -11,4 +11,6 @@ metadata, and omits the shuffle if that sink had none. The new graph's sink has 
 
 **Cost.** A job with parallelism 1 serializes its rows once more. One that descends from such a savepoint of 0.5.0 still cannot be rescaled.
 
+Savepoints that the jar of 0.5.0 had taken were restored twice: of a copy at parallelism 1 and 2, a `GROUP BY`, and inserts with and without `sink.parallelism`.
+
 **Tests.** `RestoreTest.changelogCopyIsRescaledFromAndToOne` and `changelogCopyWithoutShuffleIsRestored`.

@@ -26,8 +26,11 @@ forgotten cursors cannot block the server. Otherwise it waits 10 s and is refuse
 and `test_longest_unread_result_is_evicted_at_worker_limit` show it. A worker still takes about 100 MiB and 1 s to start, so
 the script, which allows 40 MiB for each of 12 cursors, still reports that. Sharing workers would give up the isolation. Forking
 them from one process would share the 64 MiB of imports, but those imports start 32 threads, which makes a fork unsafe.
-`test_known_issue_deep_variant_does_not_crash_caller` is the expected failure for the crash of `client.sql()`, and
-`test_known_issue_open_result_takes_little_memory` the one for the memory.
+`test_known_issue_open_result_takes_little_memory` is the expected failure for the memory. The crash of `client.sql()` was
+[fixed later](nested-value-crashes-client.md).
+
+A worker's anonymous memory is 32 MiB after `import nyala`, 64 MiB with the SQL modules and 79 MiB with both databases, so no trimming reaches 40 MiB. Spooling results to
+disk was not built: it frees a worker only for a result that fits the spool, and needs a limit of its own.
 
 **Review.** A model that tested the limit and wrote none of the code found `disconnected_statements_block_serve`, an outage
 that the limit caused: 64 clients timed out on a long aggregate and disconnected, and the server refused `SELECT 1` until an

@@ -31,7 +31,7 @@ final class BatchCommitter implements Committer<byte[]> {
 
   @Override
   public void commit(Collection<CommitRequest<byte[]>> requests) throws IOException {
-    boolean isRestore = !PlannerInternals.isCalledBy("notifyCheckpointComplete");
+    boolean isRestore = PlannerInternals.isCalledBy("initializeState");
     postponedBatches.clear();
     Map<Progress, Boolean> isLatestByProgress = new HashMap<>();
     for (CommitRequest<byte[]> request : requests) {

@@ -15,9 +15,12 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import nyala.client.ClientOptions;
 import nyala.client.Operation;
 import nyala.client.Table;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.functions.RichFlatMapFunction;
 import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.api.connector.source.util.ratelimit.RateLimiterStrategy;
 import org.apache.flink.configuration.Configuration;
+import org.apache.flink.connector.datagen.source.DataGeneratorSource;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.jobgraph.JobGraph;
@@ -364,6 +367,35 @@ class ReplayTest extends SinkTestBase {
       cancelJob(restoredJob);
       assertThat(List.of(2, 3)).allMatch(id -> table.getRow(id).isPresent());
     }
+  }
+
+  /** Emits the next of CHANGES' IDs, or else {@code idleId}, until it is stopped. */
+  private JobClient startBoundedJob(long idleId) throws Exception {
+    var job = createJob();
+    var source =
+        new DataGeneratorSource<>(
+            index -> CHANGES.isEmpty() ? idleId : CHANGES.remove().<Long>getFieldAs(0),
+            Long.MAX_VALUE,
+            RateLimiterStrategy.perSecond(20),
+            Types.LONG);
+    job.fromSource(source, WatermarkStrategy.noWatermarks(), "ids").sinkTo(createIdSink(name));
+    return job.executeAsync();
+  }
+
+  @Test
+  void finalWriteIsNotSkippedAfterAnotherJobHasRestoredItsSavepoint() throws Exception {
+    final Table table = createTable(name, "");
+    settings.put("restart-strategy.type", "fixed-delay");
+    JobClient first = startBoundedJob(1);
+    settings.put("execution.state-recovery.path", waitForSavepoint(first, directory));
+    settings.put("execution.checkpointing.interval", "100ms");
+    JobClient second = startBoundedJob(2);
+    waitWhileRunning(second, () -> table.getRow(2).isPresent());
+    cancelJob(second);
+    CHANGES.add(Row.of(3L));
+    waitWhileRunning(first, CHANGES::isEmpty);
+    first.stopWithSavepoint(true, directory.toString(), SavepointFormatType.CANONICAL).get();
+    assertThat(table.getRow(3)).isPresent();
   }
 
   /** Fails the first attempt when it closes, which is after its final write. */
