@@ -1,4 +1,4 @@
-# Open: a full follower and a dead server stop scans, drops and repair
+# A full follower and a dead server stopped scans, drops and repair
 
 **Found by** a model that tested storage and wrote none of the code (`storage/full_follower_blocks_drop_and_repair`).
 
@@ -8,7 +8,7 @@ the leader survived, but nothing commits, although two of three replicas are up.
 **Cause.** The quorum now needs the full follower, and a Raft log has no gaps. Before it can log a seal, a new leader's
 first entry or a change of membership, it must store every row that it missed, and those exceed its reserve.
 
-No option was built. Each was weighed on paper.
+At first no option was built. Each was weighed on paper.
 
 | Option | Verdict |
 |---|---|
@@ -31,3 +31,45 @@ full follower's vote, and commit a write below the scan's timestamp.
 The full follower could keep its rows and store only the leader's log end, like a replica with
 [lost log records](../decisions/log-repair.md#wider-damage-summaries). Its acknowledgement would then commit entries that one server holds, and it would
 refuse its vote to the returning server. That weakens the quorum, so it was rejected on paper.
+
+## The fix
+
+The second option above, without its two faults. Both came from giving something up, which is not necessary.
+
+The follower continues its log at the leader's applied entry, as after a copy. That entry was committed without it, so the two others have
+everything up to there. It stores every later entry in full, and applies none of the commands. Its state machine and its files stay as they are.
+
+| Entries | Are on |
+|---|---|
+| Up to the follower's old position | All three |
+| The skipped ones | The leader and the server that is down, as before |
+| Later ones | The leader and the follower |
+
+So each entry is on a majority, and no quorum or election rule changes. If the leader is now lost and the third server returns, the follower has
+the longest log, wins, sends those later entries, and hands over. That needed one change: a leader that cannot apply its log now hands over
+even if that log has a change of members.
+
+The leader asks for the skip after four checks, a second apart, in which the follower blocked a commit without progress. The skip is a
+checkpoint record without a state, so it needs no flush.
+
+| Option | Verdict |
+|---|---|
+| Refuse writes once the follower lags by its reserve | Rejected again: one full disk would stop writes. |
+| The follower only promises not to vote below the leader's log end | Rejected on paper. The writes in progress at the failure would be acknowledged from one disk. |
+| Entries without payloads | Rejected on paper. The leader has usually released them, and a joined log could take one for the real entry. |
+| A copy without its extents, with the old files in a retained directory | Rejected on paper. It needs a flush on both sides, a drop would free nothing, and a forced recovery would prefer the empty replica. |
+| A flush, and then an ordinary checkpoint with the old state | My first plan. When another program fills the disk under load, the memtables exceed the reserve. |
+
+**A second skip** would discard the commands that the follower has logged since the first, of which it may hold the only second copy. It is refused
+unless the leader has seen a majority of other, intact voters acknowledge them.
+
+**The reserve.** The follower used to log its backlog until three quarters of the reserve were gone, which left nothing for the writes in
+progress. It now estimates the whole backlog from each message, and logs none of one that would take more than half.
+
+**Tests.** `FullFollowerTest`, `OutdatedSurvivorTest`, and two cases of `LogSalvageTest`.
+
+**Cost.** The replica needs a whole copy later, instead of the log. It is reported as corrupt until then. Each received frame costs a lookup of its
+sender's disk flag.
+
+**Remaining.** Writes in progress that exceed the rest of the reserve, and a follower without a replica, still block the tablet. If two replicas have
+skipped at different times and the third is lost, their disks together have every write, but only an export joins them.

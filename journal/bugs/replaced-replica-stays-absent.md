@@ -11,10 +11,10 @@ recovered from an older copy. After its next restart the server had the warning 
 
 **Rejected.** Erasing the entries with the log would discard the voting state that `ReplicaSet::AddReplica` restores.
 
-**Open.** With a later damaged log, the server lists the old entries again, so that log stays and the warning returns. An entry does not
-record its log. A fix needs a new field in the server's record, and was not attempted.
+**A later damaged log** made the server list the old entries again, so that log stayed and the warning returned. Each entry now records
+that its log was removed, before the removal. A salvage that damages the replica again replaces the entry.
 
 **Tests.** `UnreadableLogTest.ReplicaIsNotAbsentAfterTheRemovalOfItsDamagedLog`.
-`KnownIssueFormerlyAbsentReplicaRetainsALaterDamagedLog` is the expected failure.
+`FormerlyAbsentReplicaRetainsNoLaterDamagedLog` was an expected failure.
 
 **Cost.** One more directory listing at the start of a server with damaged replicas.

@@ -11,6 +11,7 @@ soft limit of descriptors was lowered to zero for 6 to 8 s, then showed two of t
 | `CatchUpSender::StartRound` | Any read error but damage ended a leader. | A shortage is retried. Any other error counts as damage, so the follower gets a copy. | `LeaderWithoutDescriptorsReadsItsLogLater` |
 | `HasUnconfirmedEnd` | A failed `open` counted as a confirmed end. | Only a missing file does. | None |
 | `TlsSession::SendPlaintext` | With `SSL_MODE_RELEASE_BUFFERS` each write allocates. A failure dropped bytes from the middle of the stream. | The session closes. | `FailedWriteClosesTheSession` |
+| `Group::FollowLeader` | A second leader in a term, after excluded rollbacks, aborted the process. The restart followed that leader with a log that may differ. | That replica is corrupt, and gets a copy. | `SecondLeaderInATermCostsOnlyOneReplicaACopy` |
 | `MakeTabletError` | A path that is not UTF-8 made the whole response unparsable. | It is escaped. | `ErrorWithAPathThatIsNotUtf8CanBeParsed` |
 
 A failed sync of the log still ends the process, whatever its error: the kernel may have dropped the pages.

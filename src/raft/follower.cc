@@ -1,14 +1,12 @@
 // A follower: appending the leader's entries, and confirming its leadership.
 #include <algorithm>
 
-#include "base/check.h"
 #include "raft/group.h"
 
 namespace nyala::raft {
 
 void Group::FollowLeader(ServerId leader_id) {
   if (leader_id_ == leader_id) return;
-  NYALA_CHECK(!is_leader(), "two leaders in term ", term().value());
   ClearLeadership();
   leader_id_ = leader_id;
   election_attempt_count_ = 0;

@@ -215,10 +215,12 @@ class PackedExtent final : public Extent {
  public:
   PackedExtent(std::shared_ptr<PackedFile> file, const ExtentLocation& location)
       : file_(std::move(file)), location_(location) {
+    if (!has_file_) return;
     file_->referenced_bytes += location_.size;
     file_->directory->total_referenced_bytes += location_.size;
   }
   ~PackedExtent() override {
+    if (!has_file_) return;
     file_->referenced_bytes -= location_.size;
     file_->directory->total_referenced_bytes -= location_.size;
   }
@@ -269,6 +271,7 @@ class PackedExtent final : public Extent {
  private:
   const std::shared_ptr<PackedFile> file_;
   const ExtentLocation location_;
+  const bool has_file_ = file_->size.has_value();  // A lost extent would hide other files' garbage.
 };
 
 class PackedFileWriter final : public ExtentFileWriter {

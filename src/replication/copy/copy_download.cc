@@ -24,6 +24,15 @@ constexpr Duration kFetchRetryDelay = 100ms;
 // In units of `max_bytes_per_copy`. An interruption loses the last file, and each costs two syncs.
 constexpr uint64_t kMinFileSizeFactor = 4;
 
+uint64_t CountExtentBytes(const proto::BeginCopyResponse& manifest) {
+  uint64_t byte_count = 0;
+  for (const proto::Checkpoint& checkpoint : manifest.checkpoints()) {
+    for (const proto::Checkpoint::Extent& extent : checkpoint.extents())
+      byte_count += extent.size();
+  }
+  return byte_count;
+}
+
 // Fetches overlap with each other and with one write. Their callbacks keep the download alive.
 class Download : public std::enable_shared_from_this<Download> {
  public:
@@ -68,6 +77,9 @@ class Download : public std::enable_shared_from_this<Download> {
       transport_.SetAddressIfUnknown(address);
     }
     const uint64_t max_bytes = environment_.options.max_bytes_per_copy;
+    const TabletId sole_tablet_id(
+        manifest.checkpoints_size() == 1 ? manifest.checkpoints(0).tablet_id() : 0);
+    const uint64_t extent_bytes = CountExtentBytes(manifest);
     assembler_.emplace(extent_store_, std::move(manifest), std::exchange(held_extents_, {}),
                        kMinFileSizeFactor * max_bytes);
     for (const auto& [tablet_id, byte_count] : assembler_->bytes_by_tablet()) {
@@ -81,13 +93,20 @@ class Download : public std::enable_shared_from_this<Download> {
     } else if (status_ = CheckDiskSpace(); status_.ok()) {
       ScheduleFetch();
     } else {
+      if (sole_tablet_id && total_bytes_ > GetWritableBytes()) {
+        callbacks_.on_oversized(sole_tablet_id, extent_bytes);
+      }
       Finish();
     }
   }
 
+  uint64_t GetWritableBytes() const {
+    return environment_.space->GetWritableBytes(space::WriteClass::kData);
+  }
+
   // A download that cannot end would fill the disk, which stops all tablets of the server.
   absl::Status CheckDiskSpace() const {
-    const uint64_t writable_bytes = environment_.space->GetWritableBytes(space::WriteClass::kData);
+    const uint64_t writable_bytes = GetWritableBytes();
     if (budget_.unwritten_bytes <= writable_bytes) return absl::OkStatus();
     environment_.runtime.metrics.CountEvent("copies_refused_for_disk_space_total");
     environment_.runtime.logger.LogWarning(

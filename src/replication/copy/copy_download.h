@@ -24,6 +24,9 @@ struct DownloadCallbacks {
   absl::AnyInvocable<void(const std::vector<TabletId>&)> on_postponed;
   // A chunk has arrived of a copy in which this tablet alone exceeds `max_bytes_per_copy`.
   absl::AnyInvocable<void(TabletId, uint32_t byte_count)> on_large_tablet_progress;
+  // The copy has only this tablet, and would not fit even without the other downloads. `copy_bytes`
+  // includes the held extents. `on_done` follows.
+  absl::AnyInvocable<void(TabletId, uint64_t copy_bytes)> on_oversized;
   // The transfer has failed with a resumable error. `on_done` follows.
   absl::AnyInvocable<void(InterruptedDownload)> on_interrupted;
   // Gets Aborted if the source has no free slot, and ResourceExhausted if the copy does not fit.

@@ -73,6 +73,12 @@ void CopyReceiver::RequestRestoration(const HostedReplica& replica) {
   GetRequest(replica.GetTabletId(), replica.group().self().added_index);
 }
 
+bool CopyReceiver::IsWaitingForRetry(TabletId tablet_id) const {
+  const auto entry = requests_.find(tablet_id);
+  return entry != requests_.end() && entry->second.first_failure_time &&
+         !entry->second.is_running && IsNeeded(tablet_id, entry->second);
+}
+
 HostedReplica* CopyReceiver::FindReplica(TabletId tablet_id, const Request& request) const {
   HostedReplica* replica = replicas_.FindReplica(tablet_id);
   return replica != nullptr && replica->group().self().added_index == request.added_index ? replica
@@ -238,6 +244,7 @@ void CopyReceiver::StartDownload(ServerId source_id, std::vector<TabletId> table
   DownloadCopy(replicas_.dependencies(), extent_store_, download_budget_, source_id, begin_request,
                std::move(held_extents),
                {on_postponed, std::bind_front(&CopyReceiver::ReportProgress, this),
+                std::bind_front(&CopyReceiver::ReportLackOfSpace, this),
                 std::bind_front(&CopyReceiver::KeepExtents, this, source_id), on_done});
 }
 
@@ -261,6 +268,14 @@ HeldExtents CopyReceiver::ListHeldExtents(TabletId tablet_id, Request& request) 
   }
   add_extents(request.resumption.extents);
   return held_extents;
+}
+
+// Until then, a compaction or a drop may free the space, or the masters may choose another server.
+void CopyReceiver::ReportLackOfSpace(TabletId tablet_id, uint64_t copy_bytes) {
+  const auto entry = requests_.find(tablet_id);
+  if (entry == requests_.end() || !entry->second.first_failure_time) return;
+  const Duration duration = environment_.GetTime() - *entry->second.first_failure_time;
+  if (duration > environment_.options.group.learner_timeout) space_handler_(tablet_id, copy_bytes);
 }
 
 // Another source would have to send everything again. So the request waits for this one as long as

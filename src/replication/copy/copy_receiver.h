@@ -25,6 +25,14 @@ class CopyReceiver {
   // Replaces the state of a corrupt replica with that of any other member.
   void RequestRestoration(const HostedReplica& replica);
 
+  // `handler` is called after each attempt at a copy that has long exceeded the free space by
+  // itself. `copy_bytes` includes the extents that it would reuse.
+  using SpaceHandler = absl::AnyInvocable<void(TabletId, uint64_t copy_bytes)>;
+  void SetSpaceHandler(SpaceHandler handler) { space_handler_ = std::move(handler); }
+
+  // Whether the tablet needs a copy, of which the last attempt has failed.
+  bool IsWaitingForRetry(TabletId tablet_id) const;
+
   // See DataEraser. The second is started_download_count() if no download is running.
   uint64_t started_download_count() const { return started_download_count_; }
   uint64_t GetOldestRunningDownload() const {
@@ -74,6 +82,7 @@ class CopyReceiver {
   void StartDownload(ServerId source_id, std::vector<TabletId> tablet_ids);
   HeldExtents ListHeldExtents(TabletId tablet_id, Request& request);
   void ReportProgress(TabletId tablet_id, uint32_t byte_count);
+  void ReportLackOfSpace(TabletId tablet_id, uint64_t copy_bytes);
   void KeepExtents(ServerId source_id, InterruptedDownload download);
   void OnDownloaded(ServerId source_id, const std::vector<TabletId>& tablet_ids,
                     absl::StatusOr<DownloadedCopy> copy);
@@ -86,6 +95,7 @@ class CopyReceiver {
   ReplicaSet& replicas_;
   storage::ExtentStore& extent_store_;
   DownloadBudget download_budget_;
+  SpaceHandler space_handler_;
   absl::btree_map<TabletId, Request> requests_;
   absl::btree_map<TabletId, ServerId> previous_source_ids_;  // Of the installed copies.
   Timer start_timer_;

@@ -6,6 +6,7 @@
 
 #include "absl/strings/str_format.h"
 #include "base/check.h"
+#include "replication/copy/backlog_skipper.h"
 #include "replication/copy/catch_up_sender.h"
 #include "replication/copy/copy_receiver.h"
 #include "replication/copy/copy_source.h"
@@ -28,6 +29,7 @@
 #include "replication/recovery/quarantine_store.h"
 #include "replication/recovery/replica_retainer.h"
 #include "replication/recovery/replica_summary.h"
+#include "replication/recovery/stale_extent_remover.h"
 #include "replication/recovery/tablet_rebuilder.h"
 #include "replication/replicas/replica_set.h"
 #include "replication/transport/peer_transport.h"
@@ -301,6 +303,11 @@ class AssembledHost final : public Host {
     RecoveryState recovery{.extents = std::move(data_.recovered_extents[tablet_id]),
                            .start_offset = recovered.checkpoint_location.offset,
                            .rewrite_bytes = recovered.checkpoint_location.size};
+    for (const raft::Entry& entry : recovered.state_entries) {
+      replicas_.checkpointer().AddReplayBytes(recovery, EstimateReplayBytes(entry));
+      recovery.start_offset = std::min(recovery.start_offset, entry.stored_offset);
+      recovery.first_command_offset = recovery.start_offset;
+    }
     LogIndex index = position.index;
     for (const raft::Entry& entry : recovered.entries) {
       ++index;
@@ -320,6 +327,10 @@ class AssembledHost final : public Host {
                            replicas_.AddReplica(std::move(restored), std::move(snapshot)));
     replica->GetGroupForInput().RestoreAppliedEntries(recovered.unreplicated_base_term,
                                                       std::move(recovered.unreplicated_entries));
+    if (checkpoint.has_state_position()) {
+      NYALA_ASSIGN_OR_RETURN(position, FromProto(checkpoint.state_position()));
+      replica->MarkOutdated(std::move(position), recovered.state_entries);
+    }
     replica->Process();
     return absl::OkStatus();
   }
@@ -362,6 +373,7 @@ class AssembledHost final : public Host {
               }
               activation_.OnFrameReceived(server_id);
               witness_reachability_.OnFrameReceived();
+              backlog_skipper_.OnFrameReceived(server_id);
             },
         .on_raft_messages =
             [this](ServerId server_id, SharedBuffer messages) {
@@ -479,7 +491,9 @@ class AssembledHost final : public Host {
   ReplicaRetainer retainer_{replicas_};
   TabletRebuilder rebuilder_{replicas_, quarantine_, retainer_, *data_.extent_store};
   CatchUpSender catch_up_sender_{replicas_};
+  BacklogSkipper backlog_skipper_{replicas_};
   CopyReceiver copy_receiver_{replicas_, *data_.extent_store};
+  StaleExtentRemover stale_extent_remover_{replicas_, *data_.extent_store, copy_receiver_};
   std::optional<CopySource> copy_source_;
   HealthMonitor health_{
       environment_,

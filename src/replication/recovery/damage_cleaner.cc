@@ -56,10 +56,12 @@ void DamageCleaner::CheckReplicas() {
   const size_t recovered_count =
       absl::erase_if(server_state.damaged_replicas(), release_if_recovered);
   if (recovered_count > 0) server_state.AppendFullRecord();
-  if (server_state.damaged_replicas().empty()) return RemoveFiles();
+  const auto is_log_removed = [](const auto& entry) { return entry.second.is_log_removed(); };
+  if (std::ranges::all_of(server_state.damaged_replicas(), is_log_removed)) RemoveFiles();
+  if (server_state.damaged_replicas().empty()) return;
   if (retained_files_ != nullptr &&
       environment_.space->status().level != space::SpaceLevel::kNormal) {
-    survey_.StartIfDue([this] {
+    survey_.StartIfDue(server_state.damaged_replicas(), [this] {
       environment_.runtime.logger.LogWarning(
           "Removing the damaged log and its extent files, since the disk is low on space, and "
           "other "
@@ -114,7 +116,9 @@ std::vector<TabletId> DamageCleaner::ListAbsentTablets() const {
   std::vector<TabletId> tablet_ids;
   if (!data_.has_damaged_log || (is_started_ && unreferenced_files_ == nullptr)) return tablet_ids;
   for (const auto& [tablet_id, state] : replicas_.dependencies().server_state.damaged_replicas()) {
-    if (replicas_.FindReplica(tablet_id) == nullptr) tablet_ids.push_back(tablet_id);
+    if (replicas_.FindReplica(tablet_id) == nullptr && !state.is_log_removed()) {
+      tablet_ids.push_back(tablet_id);
+    }
   }
   return tablet_ids;
 }
@@ -128,6 +132,15 @@ void DamageCleaner::OnClusterHealthy() {
 
 void DamageCleaner::RemoveFiles() {
   if (unreferenced_files_ == nullptr) return;
+  // These entries stay for their voting states, and must not retain a later damaged log.
+  ServerState& server_state = replicas_.dependencies().server_state;
+  proto::HostRecord record;
+  for (auto& [tablet_id, state] : server_state.damaged_replicas()) {
+    if (state.is_log_removed()) continue;
+    state.set_is_log_removed(true);
+    *record.add_damaged_replicas() = state;
+  }
+  if (record.damaged_replicas_size() > 0) replicas_.dependencies().log.AppendServerRecord(record);
   replicas_.dependencies().log.RunAfterSync(
       [this, files = std::move(unreferenced_files_), retained_files = std::move(retained_files_)] {
         const Runtime& runtime = environment_.runtime;

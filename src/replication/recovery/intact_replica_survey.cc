@@ -20,6 +20,7 @@ struct TabletEvidence {
 };
 
 struct Survey {
+  VotingStateMap replicas;
   std::map<TabletId, TabletEvidence> tablets;
   std::function<void()> on_intact;  // Null once it has been called.
 };
@@ -55,13 +56,14 @@ bool HasIntactMajority(const TabletEvidence& evidence) {
 
 }  // namespace
 
-void IntactReplicaSurvey::StartIfDue(std::function<void()> on_intact) {
-  if (environment_.GetTime() < next_start_time_) return;
+void IntactReplicaSurvey::StartIfDue(VotingStateMap replicas, std::function<void()> on_intact) {
+  if (!IsDue()) return;
   next_start_time_ = environment_.GetTime() + kSurveyInterval;
-  const auto survey = std::make_shared<Survey>(Survey{.on_intact = std::move(on_intact)});
-  const auto on_reply = [this, survey](const auto& reply) {
+  const auto survey = std::make_shared<Survey>(
+      Survey{.replicas = std::move(replicas), .on_intact = std::move(on_intact)});
+  const auto on_reply = [survey](const auto& reply) {
     if (!reply.ok() || !survey->on_intact) return;
-    const VotingStateMap& damaged_replicas = server_state_.damaged_replicas();
+    const VotingStateMap& damaged_replicas = survey->replicas;
     AddEvidence(reply->message, damaged_replicas, *survey);
     if (std::ranges::all_of(damaged_replicas, [&](const auto& entry) {
           return HasIntactMajority(survey->tablets[entry.first]);

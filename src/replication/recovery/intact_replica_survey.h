@@ -1,4 +1,4 @@
-// Asks the other servers whether each tablet that has lost log records here is intact on them.
+// Asks the other servers whether tablets whose replicas here lack data are intact on them.
 #pragma once
 
 #include <functional>
@@ -14,9 +14,10 @@ class IntactReplicaSurvey {
       : environment_(environment), server_state_(server_state) {}
 
   // Does nothing within a few seconds of the last survey. Calls `on_intact`, at most once, if each
-  // of ServerState::damaged_replicas() has a leader, and a majority of its voters on other servers
-  // are not corrupt and have a log that is at least as recent as the damaged one was.
-  void StartIfDue(std::function<void()> on_intact);
+  // tablet of `replicas` has a leader, and a majority of its voters on other servers are not
+  // corrupt and have a log that is at least as recent as the given one.
+  void StartIfDue(VotingStateMap replicas, std::function<void()> on_intact);
+  bool IsDue() const { return environment_.GetTime() >= next_start_time_; }
 
  private:
   HostEnvironment& environment_;

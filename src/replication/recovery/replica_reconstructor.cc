@@ -48,11 +48,12 @@ void ReplicaReconstructor::DownloadNextSurvivor() {
   tablet.set_tablet_id(attempt.request.record.tablet_id());
   tablet.set_is_for_join(true);
   tablet.set_fails_on_read_error(may_retry);
-  DownloadCopy(replicas_.dependencies(), extent_store_, download_budget_,
-               ServerId(survivor.server_id()), request, {},
-               {[](const auto& /*tablet_ids*/) {}, [](TabletId, uint32_t) {},
-                [](const auto& /*download*/) {},
-                std::bind_front(&ReplicaReconstructor::OnDownloaded, this, may_retry)});
+  DownloadCopy(
+      replicas_.dependencies(), extent_store_, download_budget_, ServerId(survivor.server_id()),
+      request, {},
+      {[](const auto& /*tablet_ids*/) {}, [](TabletId, uint32_t) {},
+       [](TabletId /*tablet_id*/, uint64_t /*copy_bytes*/) {}, [](const auto& /*download*/) {},
+       std::bind_front(&ReplicaReconstructor::OnDownloaded, this, may_retry)});
 }
 
 void ReplicaReconstructor::OnDownloaded(bool may_retry,

@@ -1,5 +1,4 @@
 // Forced recoveries of tablets and of the catalog while a tablet server's log gives read errors.
-#include <gtest/gtest-spi.h>
 
 #include "simulation/cluster/log_damage.h"
 #include "unit/client/simulated_cluster_fixture.h"
@@ -355,16 +354,14 @@ TEST_F(UnreadableLogTest, ReplicaIsNotAbsentAfterTheRemovalOfItsDamagedLog) {
   for (const auto& server : health.status.tservers) EXPECT_EQ(server.omitted_replica_count, 0);
 }
 
-// An expected failure: see journal/bugs/replaced-replica-stays-absent.md.
-TEST_F(UnreadableLogTest, KnownIssueFormerlyAbsentReplicaRetainsALaterDamagedLog) {
+TEST_F(UnreadableLogTest, FormerlyAbsentReplicaRetainsNoLaterDamagedLog) {
   ASSERT_NO_FATAL_FAILURE(RecoverMastersAfterLogRemoval());
   FailReadsOfRecords([&] { CreateTablet("second", 3); });
   AppendReadableRecords();
   RestartDamagedServer();
   ASSERT_EQ(GetNode(damaged_address_).metrics().GetMetric("log_rebuilds_total").value(), 2);
   world().RunFor(2 * kRepairDelay);
-  const bool is_log_removed = !HasDamagedLog();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_log_removed), "is_log_removed");
+  EXPECT_FALSE(HasDamagedLog());
 }
 
 }  // namespace

@@ -478,6 +478,61 @@ TEST(CopyTest, CopyThatExceedsTheFreeSpaceWaitsWithoutFillingTheDisk) {
   EXPECT_TRUE(WaitForConvergence(cluster));
 }
 
+// Server 2 lags, and has space for its copy only without its stale extent.
+class CopyInPlaceTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kStateBytes = 2 * kMiB;
+
+  CopyInPlaceTest() {
+    cluster_.CreateTablets(1);
+    AppendToExtents(cluster_, kTablet, kStateBytes);
+    GetReplica(cluster_, 2).RequestCheckpoint();
+    cluster_.world().RunFor(1s);
+    simulation::SimulatedNode& node = cluster_.GetNode(2);
+    node.Crash(CrashKind::kKill);
+    EXPECT_TRUE(
+        cluster_.GetLeader(kTablet).Propose(SharedBuffer(std::string(kCompactCommand))).ok());
+    AppendToExtents(cluster_, kTablet, kStateBytes);
+    node.disk().SetCapacity(node.disk().GetUsedBytes() + kStateBytes / 2);
+    node.Start();
+  }
+
+  ListCluster cluster_{
+      5,
+      {.log_file_bytes = 32 * kKiB,
+       .max_log_bytes = 256 * kKiB,
+       .space = {.min_reserve_bytes = 64 * kKiB, .min_available_bytes = 64 * kKiB}}};
+};
+
+TEST_F(CopyInPlaceTest, TakesTheSpaceOfTheStaleExtents) {
+  cluster_.world().RunFor(15s);
+  EXPECT_GT(cluster_.GetCounter("copies_refused_for_disk_space_total"), 0);
+  EXPECT_EQ(cluster_.GetCounter("stale_replicas_emptied_total"), 0);
+  ASSERT_TRUE(cluster_.world().RunUntil([&] { return GetReplica(cluster_, 2).is_corrupt(); }, 60s));
+  cluster_.world().RunFor(100ms);
+  RestartAfterPowerLoss(cluster_, {2});
+  EXPECT_TRUE(GetReplica(cluster_, 2).is_corrupt());
+  EXPECT_TRUE(WaitForConvergence(cluster_));
+  EXPECT_FALSE(GetReplica(cluster_, 2).is_corrupt());
+}
+
+TEST_F(CopyInPlaceTest, KeepsTheStaleExtentsWithoutAnIntactMajority) {
+  cluster_.world().RunFor(5s);
+  cluster_.GetNode(1).Crash(CrashKind::kKill);
+  cluster_.world().RunFor(120s);
+  EXPECT_EQ(cluster_.GetCounter("stale_replicas_emptied_total"), 0);
+  cluster_.GetNode(1).Start();
+  EXPECT_TRUE(WaitForConvergence(cluster_, 60s));
+}
+
+TEST_F(CopyInPlaceTest, KeepsTheStaleExtentsIfTheCopyWouldStillNotFit) {
+  cluster_.GetNode(2).Crash(CrashKind::kKill);
+  AppendToExtents(cluster_, kTablet, kStateBytes);
+  cluster_.GetNode(2).Start();
+  cluster_.world().RunFor(120s);
+  EXPECT_EQ(cluster_.GetCounter("stale_replicas_emptied_total"), 0);
+}
+
 TEST(CopyTest, AbortedCopyRemovesOnlyItsOwnFile) {
   ListCluster cluster(4, {.copy_bytes_per_second = 1 * kMiB});
   cluster.CreateTablets(2);

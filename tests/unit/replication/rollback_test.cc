@@ -492,5 +492,19 @@ TEST(RollbackTest, SlowFollowerDelaysOnlyTheFirstCommit) {
   EXPECT_LE(cluster.GetCounter("straggler_timeouts_total"), initial_timeout_count + 1);
 }
 
+TEST(RollbackTest, SecondLeaderInATermCostsOnlyOneReplicaACopy) {
+  ListCluster cluster(3);
+  cluster.CreateTablets(2);
+  cluster.AppendToAll(3);
+  cluster.world().RunFor(1s);
+  HostedReplica& leader = GetReplica(cluster, 0);
+  leader.ReceiveMessage(GetReplica(cluster, 1).group().self(), leader.GetTerm(),
+                        raft::AppendRequest{});
+  EXPECT_TRUE(leader.is_corrupt());
+  EXPECT_FALSE(leader.IsReadyLeader());
+  EXPECT_TRUE(WaitForConvergence(cluster, 60s));
+  EXPECT_EQ(cluster.GetCounter("copies_installed_in_place_total"), 1);
+}
+
 }  // namespace
 }  // namespace nyala::replication
