@@ -41,3 +41,16 @@ Another independent model tester found these, also with exit status 0.
 | The files that a killed Spark stream had not committed were imported twice | Its log selects the files |
 | A subdirectory of a Delta Lake table, and any Iceberg table, was imported with its deleted rows | The parents are searched for a transaction log too |
 | In a file of one column, a value that equals its name was skipped as a header | It is rejected, as in a file of only text |
+
+## Regressions of those fixes
+
+A third tester compared the reader with its predecessor, and found that several new rules were too wide.
+
+| Ordinary file | Wrong result | Now |
+|---|---|---|
+| A survey with `2,Average,31`; a census with `2020,Total,64` | Rejected as totals, and dropped with `--total-rows skip` | A numbered total must end the file, and be the exact sum |
+| The header `name, address` above `Ann,Rose Cottage` and `Bob,12 High St` | The header passed for a title, and the first row was lost | Without a key, a title needs a blank row below it. Otherwise the import asks. |
+| `Shirt,M` above `Shoe,42`; `conversion_rate`; `Total,2 Place`; an export with words in its columns of digits | Refused | Capitals are no name, `version` must be a word, a unit is no capitalized word, and an export has no second header |
+| An inch mark in a padded file | A later quoted cell lost a space | Only a quote at the start of a cell counts |
+
+`test_ordinary_file_needs_no_option` has them.

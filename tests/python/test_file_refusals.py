@@ -147,19 +147,37 @@ def test_header_with_a_year_or_a_date_needs_no_option(read_csv, header):
 )
 def test_title_needs_no_option(read_csv, title):
     assert read_csv(f"{title}id,count\n1,5\n2,6\n") == ([(1, 5), (2, 6)], {})
-    rows, _ = read_csv(f"{title}id,count\n1,5\n2,6\n", GENERATED_KEY)
+    rows, _ = read_csv(f"{title}\nid,count\n1,5\n2,6\n", GENERATED_KEY)
     assert [row[:2] for row in rows] == [(1, 5), (2, 6)]
 
 
-def test_row_that_may_be_a_title_needs_the_header_row_without_a_key(read_csv):
+@pytest.mark.parametrize("first_row", ["Stock,January", "Stock, January", "Author:,Ann"])
+def test_row_that_may_be_a_title_needs_the_header_row_without_a_key(read_csv, first_row):
     with pytest.raises(nyala.InvalidArgument, match=r"title above the header in row 2"):
-        read_csv("Stock,January\ncity,kg\nLima,6\nOslo,5\n", GENERATED_KEY)
+        read_csv(f"{first_row}\ncity,kg\nLima,6\nOslo,5\n", GENERATED_KEY)
+
+
+@in_one_block
+@pytest.mark.parametrize(
+    "text",
+    [
+        "respondent,rating,age\n1,Good,30\n2,Average,31\n3,Poor,29\n4,Average,30\n",
+        "year,sex,count\n2020,Total,64\n2020,Male,31\n2020,Female,33\n",
+        "product,size\nShirt,M\nShoe,42\nBoot,44\n",
+        "campaign,conversion_rate\na,0.10\nb,0.25\n",
+        "company,address\nShell,1 Strand\nTotal,2 Place\nBP,9 Square\n",
+        '"name","phone","zip"\n"Ann","555","101"\n"Bob","unlisted","abroad"\n"Eve","556","102"\n',
+    ],
+)
+def test_ordinary_file_needs_no_option(read_csv, text):
+    rows, rejections = read_csv(text, GENERATED_KEY)
+    assert (len(rows), rejections) == (text.count("\n") - 1, {})
 
 
 @pytest.mark.parametrize("quoting", [None, "backslash"])
 def test_padding_before_a_separator_is_removed(read_csv, quoting):
-    text = 'id     | kg | note\nLima   | 6  | a b  \n"A | " | 5  | c\n'
-    assert read_csv(text, quoting=quoting) == ([("Lima", 6, "a b"), ("A | ", 5, "c")], {})
+    text = 'id     | kg | note\nLima   | 6  | 5" b  \n"A | " | 5  | c\n'
+    assert read_csv(text, quoting=quoting) == ([("Lima", 6, '5" b'), ("A | ", 5, "c")], {})
 
 
 @pytest.mark.parametrize("column_type", [pa.int64(), pa.float64()])

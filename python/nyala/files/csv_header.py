@@ -199,9 +199,10 @@ def find_header_by_width(text: str, options: ReadOptions) -> Header | None:
 
 
 def _find_header_below_titles(first_row: Header, rows: list[Header]) -> Header | None:
-    """Returns a later row of distinct words, with a name above digits, that only titles precede.
+    """Returns a later row of distinct words, with a name above digits, that only titles and a blank
+    row precede.
 
-    Raises AmbiguousText if it directly follows a `first_row` that may be the header too.
+    Raises AmbiguousText if there is no blank row, since it may then be the first row of data.
     """
     full_rows = [
         row
@@ -209,19 +210,23 @@ def _find_header_below_titles(first_row: Header, rows: list[Header]) -> Header |
         if len(row.names) == len(first_row.names) < 2 * row.count_names()
     ]
     for index, row in enumerate(full_rows[1:], 1):
-        is_header = (
-            len(set(row.names)) == len(row.names) == row.count_words()
-            and not re.search(r"\d", "".join(row.names))
-            and list(map(normalize_name, row.names)) != list(map(normalize_name, first_row.names))
-            and _has_name_above_digits(row, rows)
-        )
-        if is_header and all(_is_title(each, row, rows) for each in full_rows[:index]):
+        has_only_titles = all(_is_title(each, row, rows) for each in full_rows[:index])
+        if not has_only_titles and index > 1:
+            break
+        words = row._replace(names=["" if name.isupper() else name for name in row.names])
+        if (
+            not len(set(row.names)) == len(row.names) == row.count_words()
+            or re.search(r"\d", "".join(row.names))
+            or list(map(normalize_name, row.names)) == list(map(normalize_name, first_row.names))
+            or not _has_name_above_digits(row if has_only_titles else words, rows)
+        ):
+            continue
+        if has_only_titles and not rows[row.row_number - 2].count_names():
             return row
-        if is_header and index == 1:
-            raise AmbiguousText(
-                f"row {first_row.row_number} may be the header, or a title above the header in row "
-                f"{row.row_number}; pass --header-row with the number of the header"
-            )
+        raise AmbiguousText(
+            f"row {first_row.row_number} may be the header, or a title above the header in row "
+            f"{row.row_number}; pass --header-row with the number of the header"
+        )
     return None
 
 

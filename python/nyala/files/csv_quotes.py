@@ -43,7 +43,9 @@ def remove_trailing_padding(data: bytes, delimiter: str, quoting: str | None) ->
     quoted_cell = {"none": b"(?!)", "backslash": BACKSLASH_QUOTED_CELL}.get(
         quoting or "", QUOTED_CELL
     )
-    pattern = rb"(%b)|(?<! ) +(?=%b|[\r\n]|\Z)" % (quoted_cell, _escape_delimiter(delimiter))
+    separator = _escape_delimiter(delimiter)
+    quoted_cell = rb"(?:%b|(?<![^\r\n])) *%b" % (separator, quoted_cell)
+    pattern = rb"(%b)|(?<! ) +(?=%b|[\r\n]|\Z)" % (quoted_cell, separator)
     return re.sub(pattern, rb"\1", data)
 
 

@@ -248,6 +248,8 @@ class CsvSource(Source):
         """Files that were concatenated, and reports of several pages, have such rows."""
         batch = chunk.batch.select(self._names)
         foreign_indexes = find_foreign_headers(batch, self._number_names, read_previous_batch)
+        if foreign_indexes and self._has_export_layout:
+            foreign_indexes = []  # Its columns of digits may be text.
         headers = dict.fromkeys(foreign_indexes, False) | find_header_rows(
             batch, self._number_names
         )

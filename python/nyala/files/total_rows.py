@@ -33,7 +33,7 @@ PLACEHOLDERS = (*NULL_TEXTS, "-", "--", "\u2013", "\u2014", "#div/0!", "#value!"
 # With any currency, sign and separators. A date matches too.
 NUMERIC_CELL = re.compile(r"(?:[A-Z]{3}|kr)?\W*\d[\W\d]*(?:E[+-]\d+|[A-Z]{3}|kr)?")
 # A unit, as in "5 kg" and "3 items", follows a space unless it is an abbreviation.
-UNIT = r"(?: [a-zA-Zµ°/²³]{1,12}\.?|[a-zµ]{1,3})"
+UNIT = r"(?: [a-zµ°][a-zA-Z/²³]{0,11}\.?| [A-Z][a-zA-Z]{0,2}|[a-zµ]{1,3})"
 QUANTITY_CELL = re.compile(f"{NUMERIC_CELL.pattern}{UNIT}?")
 # A spreadsheet saves rounded numbers, but adds the exact ones.
 RELATIVE_TOLERANCE = 0.01
@@ -65,8 +65,6 @@ def find_candidates(batch: pa.RecordBatch, read_previous_batch: ReadBatch) -> di
     after it may also be a placeholder or a number.
     """
     label_indexes = {0} if len(batch) else set()
-    if batch.num_columns > 2:
-        label_indexes.update(list_true_indexes(match_texts(batch.column(1), GENERIC_LABEL)))
     indexes = pc.indices_nonzero(pa.repeat(True, len(batch)))[1:].cast(pa.int64())
     for column in batch.columns:
         if len(indexes) == 0:
@@ -89,8 +87,6 @@ def find_candidates(batch: pa.RecordBatch, read_previous_batch: ReadBatch) -> di
             for column_index, cell in enumerate(values, label_index + 1)
             if cell.lower() not in PLACEHOLDERS and not QUANTITY_CELL.fullmatch(cell)
         }
-        if label_index == 1 and cells[0].isdigit() and _is_generic(label) and not label.islower():
-            del other_cells[0]  # A column of row numbers may reach the total.
         cells_above = get_cells_above(batch, index, read_previous_batch)
         if _is_metric_name(cells, cells_above, label):
             continue
@@ -105,12 +101,15 @@ def find_unlabeled_total(
     all_batches: Iterable[pa.RecordBatch],
 ) -> int | None:
     """Returns the index of a file's last row, if its first cell is blank unlike the one above, and
-    its other cells are blank or the sum of at least two rows above."""
+    its other cells are blank or the sum of at least two rows above. A row number and a label such
+    as "Total" may stand for that blank cell."""
     indexes = pc.indices_nonzero(pc.invert(is_blank(_select_first_cells(last_batch))))
     if len(indexes) == 0:
         return None
     index: int = indexes[-1].as_py()
     cells = get_cells(last_batch, index)
+    if len(cells) > 2 and cells[0].isdigit() and _is_generic(cells[1]):
+        cells[:2] = "", ""
     if (
         cells[0]
         or not all(map(NUMERIC_CELL.fullmatch, filter(None, cells)))
@@ -126,7 +125,8 @@ def find_unlabeled_total(
         for number_index, (value, column) in enumerate(zip(values, prefix.sums, strict=True))
         if value and column.value_count > 2 and math.isclose(2 * value, column.total)
     }
-    return index if len(summed_columns) == sum(map(bool, cells)) else None
+    filled_columns = {column_index for column_index, cell in enumerate(cells) if cell}
+    return index if filled_columns and filled_columns <= summed_columns else None
 
 
 def confirm_by_layout(

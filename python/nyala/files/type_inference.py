@@ -48,7 +48,8 @@ FLOAT = "[-\u2212]?(?:{})".format(
 )
 VERSION = r"\d{1,4}(?:\.(?:0|[1-9]\d?))?"
 VERSION_NAME = re.compile(
-    r"(?i:version|release|revision|firmware|(?<![a-z])(?:ver|rev|build|section|chapter)(?![a-z]))"
+    r"Version|(?i:(?<![a-z])(?:version|release|revision|firmware|ver|rev|build|section|chapter)"
+    r"s?(?![a-z]))"
 )
 PADDED_DAY = r"(?:0[1-9]|[12]\d|3[01])"
 PADDED_MONTH = "(?:0[1-9]|1[0-2])"
