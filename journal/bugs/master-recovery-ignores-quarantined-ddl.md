@@ -18,3 +18,11 @@ A quarantined split counts as reserved unless both children exist, so that the e
 **What remains.** If the quarantined server is down during that alteration, and its replica has dropped a column that the catalog keeps, the tablet cannot be rebuilt. Its rows can be exported.
 
 **Tests.** The three tests of `SplitRecoveryTest` with `Quarantine` that use a backup, and `QuarantinedColumnTest`.
+
+## Regressions of the fix
+
+Another independent model tester found two.
+
+- **A live table counted as dropped.** Its children were in the quarantine of a server whose former ID nobody knew. They seemed deleted, and had displaced the parent that a survivor had.
+  The survey now lists such IDs, so they must be named. And children displace a rebuildable parent only if all of them can be rebuilt too.
+- **A server "did not answer"** after its quarantine had been deleted by hand, and the advice was to ban it. An unreadable directory is now left out.

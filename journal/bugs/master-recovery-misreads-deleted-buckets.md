@@ -26,3 +26,10 @@ If no other bucket decides, the range lives when one missed move explains every 
 **Failed first.** With the survivor's own configuration index, its server refused the rebuild: its own list still had a majority. The catalog's is now one higher.
 
 **Test.** `MissedMoveTest`.
+
+A second independent tester found two errors in that fix.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A dropped table returned after the loss of only one server | A disk that had been replaced long before the copy counted as a possible target of the move | Only servers that the copy has in service count. The command also has a finding for such tablets. |
+| The stale survivor was the source, although a quarantine had all rows | An arbitrary lost server took the missing member's place, so the real one was not inspected | A newer quarantined configuration is adopted beside a survivor too |

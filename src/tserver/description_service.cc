@@ -79,7 +79,7 @@ absl::StatusOr<proto::DescribeTabletsResponse> DescribeTablets(
   const auto& directories = host.GetQuarantine().GetDirectories();
   response.mutable_quarantined_directories()->Assign(directories.begin(), directories.end());
   response.set_is_reading_quarantine(!host.GetQuarantine().IsLoaded());
-  NYALA_RETURN_IF_ERROR(quarantined_splits.DescribeSplits(host.GetQuarantine(), response));
+  quarantined_splits.DescribeSplits(host.GetQuarantine(), response);
   for (const std::string& address : reporter.ListReachableMasters()) {
     response.add_master_addresses(address);
   }

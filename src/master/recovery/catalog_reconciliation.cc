@@ -53,6 +53,14 @@ size_t CountTabletsWithoutMajority(const RangeMap& ranges) {
   return tablet_count;
 }
 
+bool HasSurvivorOfDeletedTablet(const RangeMap& ranges) {
+  return std::ranges::any_of(ranges, [](const auto& range) {
+    return std::ranges::any_of(range.second, [](const TabletEvidence* root) {
+      return root != nullptr && root->survivor_configuration;
+    });
+  });
+}
+
 // A replication factor is odd, and a tablet may be short of a member. A forced recovery leaves one
 // member, so such a tablet has the default factor if the cluster's `server_count` permits it.
 uint32_t InferReplicationFactor(const RangeMap& ranges, size_t server_count) {
@@ -245,6 +253,11 @@ class Reconciler {
     SuspendExpiry(info);
     NYALA_RETURN_IF_ERROR(ReconcileStandby(info));
     NYALA_RETURN_IF_ERROR(CheckDefaultBucketCount(ranges, is_name_lost, info));
+    if (HasSurvivorOfDeletedTablet(ranges)) {
+      AddFinding(info,
+                 "has tablets that only a server with an outdated configuration still has; if the "
+                 "table or their range was dropped after the copy, drop it again");
+    }
     const size_t unavailable_count = CountTabletsWithoutMajority(ranges);
     if (unavailable_count > 0) {
       AddFinding(info, absl::StrFormat("has %d tablets without a majority; rebuild them with "
@@ -660,7 +673,16 @@ absl::StatusOr<ReconciledCatalog> ReconcileCatalog(const Catalog& copy,
                                                    const TabletInventory& inventory,
                                                    Timestamp timestamp,
                                                    uint64_t first_unused_number) {
-  return Reconciler(copy, inventory, timestamp, first_unused_number).Reconcile();
+  TabletInventory completed_inventory = inventory;
+  for (const ServerId server_id : inventory.lost_server_ids) {
+    const auto record = copy.servers().find(server_id);
+    const bool was_draining =
+        record != copy.servers().end() && record->second.mode() == proto::SERVER_MODE_DRAINING;
+    if (!was_draining && !copy.lost_server_ids().contains(server_id)) {
+      completed_inventory.lost_target_ids.insert(server_id);
+    }
+  }
+  return Reconciler(copy, completed_inventory, timestamp, first_unused_number).Reconcile();
 }
 
 }  // namespace nyala::master

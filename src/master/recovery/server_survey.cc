@@ -61,6 +61,14 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
     const ServerId server_id(description.server_id());
     survey_.descriptions[server_id] = description;
     AddServer(server_id, address);
+    for (const proto::QuarantinedDirectory& directory : description.quarantined_directories()) {
+      if (ClusterId(directory.cluster_id()) != cluster_id_ || directory.replicas().empty())
+        continue;
+      // An ID that is known may have another address, by which the operator names it.
+      if (!survey_.addresses.contains(ServerId(directory.server_id()))) {
+        AddServer(ServerId(directory.server_id()), address);
+      }
+    }
     const proto::KnownServers& known_servers = description.known_servers();
     for (const uint64_t id : known_servers.banned_ids()) survey_.banned_ids.emplace(id);
     for (const auto* servers : {&description.members(), &known_servers.tablet_servers()}) {

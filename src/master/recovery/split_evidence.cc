@@ -174,12 +174,15 @@ bool IsNeeded(const ReportedTablet& quarantined, const TabletEvidence& partition
 }  // namespace
 
 bool AddQuarantinedSplits(const TabletEvidence& partition, const TabletInventory& inventory,
-                          ReportedTablets& reported_tablets) {
+                          bool includes_children, ReportedTablets& reported_tablets) {
   const auto quarantined = inventory.quarantined_split_tablets.find(partition.id);
   if (quarantined == inventory.quarantined_split_tablets.end()) return false;
   ReportedTablets added_tablets;
   for (const auto& [id, tablet] : quarantined->second) {
-    if (IsNeeded(tablet, partition)) added_tablets.emplace(id, tablet);
+    const bool is_current =
+        id == partition.id || std::ranges::count(partition.children, id, &TabletEvidence::id) != 0;
+    if ((includes_children || is_current) && IsNeeded(tablet, partition))
+      added_tablets.emplace(id, tablet);
   }
   // Without both children, the parent is rebuilt first, and creates them.
   for (const auto& [id, tablet] : ReportedTablets(added_tablets)) {

@@ -16,6 +16,6 @@ void CollectSplitEvidence(const Catalog& copy, const Table& table,
 // Adds to the `reported_tablets` of `partition` the splits that only quarantined replicas have,
 // where no tablet has a majority. Returns whether there may be any.
 bool AddQuarantinedSplits(const TabletEvidence& partition, const TabletInventory& inventory,
-                          ReportedTablets& reported_tablets);
+                          bool includes_children, ReportedTablets& reported_tablets);
 
 }  // namespace nyala::master

@@ -10,15 +10,17 @@ namespace {
 
 using State = TabletEvidence::State;
 
-// A tablet without replicas may have moved to lost servers after the copy. A forced recovery looks
-// for quarantined replicas only on the successors of its members.
-void AdoptQuarantinedConfiguration(const TabletInventory& inventory, TabletEvidence& tablet) {
+// A tablet without a majority may have moved to lost servers after the copy. A forced recovery
+// looks for quarantined replicas only on the successors of its members.
+void AdoptQuarantinedConfiguration(const ServerIds& holder_ids, const TabletInventory& inventory,
+                                   TabletEvidence& tablet) {
   const auto quarantined = inventory.quarantined_configurations.find(tablet.id);
   if (quarantined == inventory.quarantined_configurations.end()) return;
   const auto configuration = replication::FromProto(quarantined->second);
   if (configuration.ok() && configuration->index > tablet.configuration.index &&
       std::ranges::all_of(configuration->members, [&](const Member& member) {
-        return inventory.lost_server_ids.contains(member.id.server_id);
+        return inventory.lost_server_ids.contains(member.id.server_id) ||
+               std::ranges::count(holder_ids, member.id.server_id) != 0;
       })) {
     tablet.configuration = *configuration;
   }
@@ -27,17 +29,25 @@ void AdoptQuarantinedConfiguration(const TabletInventory& inventory, TabletEvide
 // Empty if there are too few lost servers.
 std::optional<Configuration> ReplaceMissingMembers(Configuration configuration,
                                                    const ServerIds& holder_ids,
-                                                   const absl::btree_set<ServerId>& lost_ids) {
+                                                   const TabletInventory& inventory) {
+  const absl::btree_set<ServerId>& target_ids = inventory.lost_target_ids;
   for (Member& member : configuration.members) {
     ServerId& server_id = member.id.server_id;
-    if (lost_ids.contains(server_id) || std::ranges::count(holder_ids, server_id) != 0) continue;
+    if (inventory.lost_server_ids.contains(server_id) ||
+        std::ranges::count(holder_ids, server_id) != 0)
+      continue;
     const auto replacement = std::ranges::find_if(
-        lost_ids, [&](ServerId id) { return configuration.FindMember(id) == nullptr; });
-    if (replacement == lost_ids.end()) return std::nullopt;
+        target_ids, [&](ServerId id) { return configuration.FindMember(id) == nullptr; });
+    if (replacement == target_ids.end()) return std::nullopt;
     server_id = *replacement;
   }
   ++configuration.index;  // Above the survivor's, and below that of any completed move.
   return configuration;
+}
+
+bool CanRebuildAllKeys(const TabletEvidence& partition) {
+  return partition.CanBeRebuilt() &&
+         std::ranges::all_of(partition.children, &TabletEvidence::CanBeRebuilt);
 }
 
 }  // namespace
@@ -50,7 +60,9 @@ void AdoptNewerConfiguration(const proto::Configuration& reported, Configuration
 // A server that was down during a drop still has its replica, unsealed.
 void ClassifyTablet(const ServerIds& holder_ids, const TabletInventory& inventory,
                     TabletEvidence& tablet) {
-  if (holder_ids.empty()) AdoptQuarantinedConfiguration(inventory, tablet);
+  if (holder_ids.size() < GetMajority(ListFinalServers(tablet.configuration).size())) {
+    AdoptQuarantinedConfiguration(holder_ids, inventory, tablet);
+  }
   const auto& members = tablet.configuration.members;
   const auto has_replica = [&](const Member& member) {
     return std::ranges::count(holder_ids, member.id.server_id) != 0;
@@ -72,7 +84,7 @@ void ClassifyTablet(const ServerIds& holder_ids, const TabletInventory& inventor
     tablet.state = State::kDeleted;
     if (std::ranges::any_of(members, has_replica)) {
       tablet.survivor_configuration =
-          ReplaceMissingMembers(tablet.configuration, holder_ids, inventory.lost_server_ids);
+          ReplaceMissingMembers(tablet.configuration, holder_ids, inventory);
       tablet.has_lost_member = std::ranges::any_of(members, is_lost);
     }
   } else if (!holder_ids.empty()) {
@@ -140,9 +152,15 @@ EvidenceMap CollectEvidence(const Catalog& copy, const Table& table, TabletId fi
     } else {
       ClassifyTablet({}, inventory, tablet);
     }
-    if (AddQuarantinedSplits(tablet, inventory, partition)) {
-      tablet = unclassified;
-      CollectSplitEvidence(copy, table, partition, inventory, tablet);
+    // Quarantined children must not displace an ancestor that can be rebuilt, unless they can too.
+    for (const bool includes_children : {true, false}) {
+      ReportedTablets extended_partition = partition;
+      if (!AddQuarantinedSplits(tablet, inventory, includes_children, extended_partition)) break;
+      TabletEvidence extended = unclassified;
+      CollectSplitEvidence(copy, table, extended_partition, inventory, extended);
+      if (CanRebuildAllKeys(tablet) && !CanRebuildAllKeys(extended)) continue;
+      tablet = std::move(extended);
+      break;
     }
   }
   // The record of a drop stands for the seal, which a server that was down has missed. A tablet

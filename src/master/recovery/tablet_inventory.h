@@ -55,6 +55,8 @@ struct TabletInventory {
   // Every known tablet server. Each has either answered, or is in `lost_server_ids`.
   std::map<ServerId, std::string> server_addresses;
   absl::btree_set<ServerId> lost_server_ids;
+  // Those of them to which a tablet can have moved after the copy.
+  absl::btree_set<ServerId> lost_target_ids;
   // The operator's `--lost` names. `table-<ID>` is among them for each table whose tablets on
   // unknown servers may be replaced by empty ones.
   std::set<std::string> lost_names;

@@ -64,8 +64,9 @@ proto::TabletLineage MakeLineage(TabletId tablet_id, const TabletOrigin& origin)
   return lineage;
 }
 
-absl::Status QuarantinedSplits::DescribeSplits(replication::Quarantine& quarantine,
-                                               proto::DescribeTabletsResponse& response) {
+void QuarantinedSplits::DescribeSplits(replication::Quarantine& quarantine,
+                                       proto::DescribeTabletsResponse& response) {
+  std::vector<std::string> failed_keys;
   for (const proto::QuarantinedDirectory& directory : quarantine.GetDirectories()) {
     if (directory.replicas().empty()) continue;
     const auto [entry, is_new] = results_.try_emplace(directory.SerializeAsString());
@@ -87,12 +88,11 @@ absl::Status QuarantinedSplits::DescribeSplits(replication::Quarantine& quaranti
       output.set_cluster_id(directory.cluster_id());
       output.mutable_tablets()->Add((*result)->begin(), (*result)->end());
     } else {
-      absl::Status status = result->status();
-      results_.erase(entry);
-      return status;
+      failed_keys.push_back(entry->first);
     }
   }
-  return absl::OkStatus();
+  if (response.is_reading_quarantine()) return;
+  for (const std::string& key : failed_keys) results_.erase(key);
 }
 
 }  // namespace nyala::tserver

@@ -17,10 +17,10 @@ proto::TabletLineage MakeLineage(TabletId tablet_id, const TabletOrigin& origin)
 // Used on the loop only.
 class QuarantinedSplits {
  public:
-  // Sets `quarantined_split_tablets`, or else `is_reading_quarantine`. After an error, the next
-  // call reads that directory again.
-  absl::Status DescribeSplits(replication::Quarantine& quarantine,
-                              proto::DescribeTabletsResponse& response);
+  // Sets `quarantined_split_tablets`, or else `is_reading_quarantine`. A directory that cannot be
+  // read, as after its deletion, is left out of one response and then read again.
+  void DescribeSplits(replication::Quarantine& quarantine,
+                      proto::DescribeTabletsResponse& response);
 
  private:
   using Tablets = std::vector<proto::DescribeTabletsResponse::Tablet>;

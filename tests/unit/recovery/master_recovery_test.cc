@@ -791,6 +791,57 @@ TEST_P(MissedMoveTest, SurvivorIsRebuiltAlthoughItsFormerPeerHasNoReplica) {
   EXPECT_EQ(ScanByName("events").value(), MakePairs(0, 200));
 }
 
+TEST_F(SixServerRecoveryTest, QuarantinedReplicaOfAMissedMoveIsPreferredToTheSurvivor) {
+  CreateTable(DefineHashTable(30), MakePairs(0, 100));
+  const DiskImage backup = BackUpMaster();
+  ASSERT_THAT(SetServerMode("tserver0:7051", ServerMode::kMaintenance), IsOk());
+  world().RunFor(5s);
+  GetNode("tserver0").Crash(CrashKind::kKill);
+  ASSERT_THAT(SetServerMode("tserver1:7051", ServerMode::kDraining), IsOk());
+  world().RunFor(1min);
+  ASSERT_THAT(client().Write(Operation::kInsert, MakePairs(100, 400)), IsOk());
+  StartMastersOnBackup(backup);
+  const Names addresses = {"tserver2:7051", "tserver3:7051", "tserver4:7051", "tserver5:7051"};
+  for (const std::string& address : addresses) GetNode(address).Crash(CrashKind::kKill);
+  for (const std::string& address : Names(addresses.begin() + 1, addresses.end())) {
+    simulation::QuarantineManually(GetNode(address).disk(), world().random());
+    GetNode(address).Start();
+  }
+  GetNode("tserver0").Start();
+  RecoverMasters(addresses);
+  world().RunFor(5s);
+  ASSERT_THAT(DeclareLost(addresses), IsOk());
+  EXPECT_EQ(ScanByName("events").value(), MakePairs(0, 400));
+}
+
+TEST_F(ThreeServerRecoveryTest, ServerThatWasLostBeforeTheCopyExplainsNoDeletedTablet) {
+  RestartWithEmptyDisk("tserver2:7051");
+  world().RunFor(30s);
+  CreateTable(DefineHashTable(3), MakePairs(0, 10));
+  const DiskImage backup = BackUpMaster();
+  GetNode("tserver0").Crash(CrashKind::kKill);
+  ASSERT_THAT(client().DropTable(), IsOk());
+  world().RunFor(3s);
+  GetNode("tserver1").Crash(CrashKind::kKill);
+  StartMastersOnBackup(backup);
+  GetNode("tserver0").Start();
+  EXPECT_THAT(RecoverMasters({"tserver1:7051"}), Contains(HasSubstr("'events' was dropped")));
+}
+
+TEST_F(MasterRecoveryTest, DeletedQuarantineOfARunningServerIsNoObstacle) {
+  CreateTable(DefineHashTable(8), MakePairs(0, 10));
+  GetNode("tserver0").Crash(CrashKind::kKill);
+  GetNode("tserver0").Start();  // The disk accepts no call without a process.
+  ASSERT_THAT(GetNode("tserver0").disk().Rename("/data/current", "/data/discarded-1"), IsOk());
+  GetNode("tserver0").Crash(CrashKind::kKill);
+  const DiskImage backup = BackUpMaster();
+  StartMastersOnBackup(backup);
+  GetNode("tserver0").Start();
+  world().RunFor(3s);
+  ASSERT_THAT(GetNode("tserver0").disk().Remove("/data/discarded-1"), IsOk());
+  EXPECT_THAT(RecoverMasters({"tserver0:7051"}), Contains(HasSubstr("banned")).Times(1));
+}
+
 // Only a quarantined replica has the column "count".
 class QuarantinedColumnTest : public MasterRecoveryTest {
  protected:
@@ -851,6 +902,7 @@ TEST_F(ThreeServerRecoveryTest, CopyWithAnUndoneDropDeletesNothing) {
     GetNode(name).Start();
   }
   ASSERT_EQ(ScanByName("events").value(), MakePairs(0, 10));
+  world().RunFor(10s);  // The later copy would refuse a boot that is not confirmed yet.
 
   StartMastersOnBackup(later_backup);
   EXPECT_THAT(RunRecovery(), HasError(absl::StatusCode::kFailedPrecondition, "still has its rows"));

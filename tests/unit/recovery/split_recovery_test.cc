@@ -168,6 +168,35 @@ TEST_P(SplitRecoveryTest, SplitThatALaggingSurvivorLacksIsRecoveredFromQuarantin
   ExpectUsableTable();
 }
 
+TEST_F(MasterRecoveryTest, ChildrenInTheQuarantineOfALaterMemberKeepAllRows) {
+  TableDefinition definition = DefineHashTable(0);
+  definition.hash_columns.clear();
+  CreateTable(definition, MakePairs(0, 200));
+  const DiskImage backup = BackUpMaster();
+  Names lost_addresses = LocateId(0).voter_addresses;
+  simulation::SimulatedNode& survivor = GetNode(lost_addresses.back());
+  lost_addresses.pop_back();
+  survivor.Crash(CrashKind::kKill);
+  ASSERT_THAT(client().SplitTablets({100}), IsOk());
+  world().RunFor(2 * kRepairDelay + 30s);
+  Names new_addresses = OpenOtherClient().ListTablets().front().voter_addresses;
+  for (const std::string& address : lost_addresses) {
+    std::erase(new_addresses, address);
+    GetNode(address).Crash(CrashKind::kKill);
+  }
+  simulation::SimulatedNode& new_node = GetNode(new_addresses.at(0));
+  StartMastersOnBackup(backup);
+  new_node.Crash(CrashKind::kKill);
+  simulation::QuarantineManually(new_node.disk(), world().random());
+  new_node.Start();
+  survivor.Start();
+  lost_addresses.push_back(new_addresses.at(0));
+  RecoverMasters(lost_addresses);
+  world().RunFor(5s);
+  ASSERT_THAT(DeclareLost(lost_addresses), IsOk());
+  EXPECT_EQ(ScanByName("events").value(), MakePairs(0, 200));
+}
+
 TEST_F(SplitRecoveryTest, QuarantinedChildrenOfADeletedParentAreRecovered) {
   CreateRows();
   const DiskImage backup = BackUpMaster();
