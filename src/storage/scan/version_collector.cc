@@ -19,6 +19,11 @@ bool Precedes(const VersionReference& left, const VersionReference& right) {
          std::tuple(right.timestamp, right.kind == Kind::kInferredDelete, left.row);
 }
 
+// The first timestamp of a live row may precede the block's lowest.
+Timestamp GetEarliestChange(const SegmentReader& reader, const BlockEntry& block) {
+  return reader.segment().summary.kind == SegmentKind::kHistory ? block.min_timestamp : 0;
+}
+
 }  // namespace
 
 VersionCollector::VersionCollector(const TabletContents& contents,
@@ -43,21 +48,28 @@ absl::Status VersionCollector::CollectVersions() {
   for (const MemtablePrefix& prefix : contents_.memtables) {
     if (prefix.last_timestamp > position_.timestamp) CollectMemtable(prefix);
   }
-  NYALA_ASSIGN_OR_RETURN(const std::vector<Block> blocks, ListBlocks());
+  NYALA_ASSIGN_OR_RETURN(std::vector<BlockCursor> cursors, OpenSegments());
   uint64_t examined_row_count = 0;
-  for (const Block& block : blocks) {
-    const std::string& first_key = block.entry->first_key;
-    if (IsPastPage({first_key, 0})) break;
+  while (!cursors.empty()) {
+    const auto cursor = std::ranges::min_element(
+        cursors, {}, [](const BlockCursor& each) { return each.bounds.first_key; });
+    const BlockEntry& block = cursor->blocks.front();
+    const std::string_view first_key = cursor->bounds.first_key;
+    if (IsPastPage({first_key, 0}) || (!keys_.upper.empty() && first_key >= keys_.upper)) break;
     if (examined_row_count >= contents_.resources->options.max_scan_page_row_count &&
         first_key > start_.first) {
       end_.emplace(first_key, 0);
       std::erase_if(versions_, [&](const auto& version) { return version.key >= first_key; });
       break;
     }
-    // The page's end may have moved since the block was listed.
-    if (!MayHaveVersions(*block.entry, block.reader->segment().summary.kind)) continue;
-    if (first_key > start_.first) examined_row_count += block.entry->row_count;
-    NYALA_RETURN_IF_ERROR(CollectBlock(block));
+    if (Order(cursor->bounds.last_key, block.max_timestamp) >= start_ &&
+        !IsPastPage({first_key, GetEarliestChange(*cursor->reader, block)})) {
+      if (first_key > start_.first) examined_row_count += block.row_count;
+      NYALA_RETURN_IF_ERROR(CollectBlock(*cursor->reader, block));
+    }
+    cursor->blocks = cursor->blocks.subspan(1);
+    NYALA_RETURN_IF_ERROR(SkipBlocksOutsideWindow(*cursor));
+    if (cursor->blocks.empty()) cursors.erase(cursor);
   }
   const auto is_duplicate = [](const auto& left, const auto& right) {
     return left.GetOrder() == right.GetOrder();
@@ -66,16 +78,17 @@ absl::Status VersionCollector::CollectVersions() {
   return absl::OkStatus();
 }
 
-absl::StatusOr<std::vector<VersionCollector::Block>> VersionCollector::ListBlocks() {
-  std::vector<Block> blocks;
+absl::StatusOr<std::vector<VersionCollector::BlockCursor>> VersionCollector::OpenSegments() {
+  std::vector<BlockCursor> cursors;
   const auto add_blocks = [&](const Segment& segment) -> absl::Status {
     if (segment.summary.max_timestamp <= position_.timestamp) return absl::OkStatus();
     SegmentReader& reader = readers_.emplace_back(segment, contents_.resources->caches);
     reader.DisableCacheInsertions();
     NYALA_RETURN_IF_ERROR(reader.LoadIndex());
-    for (const BlockEntry& block : reader.index().blocks) {
-      if (MayHaveVersions(block, segment.summary.kind)) blocks.push_back({&reader, &block});
-    }
+    NYALA_ASSIGN_OR_RETURN(const size_t first_block, FindBlock(reader, start_.first));
+    BlockCursor cursor{&reader, std::span(reader.index().blocks).subspan(first_block)};
+    NYALA_RETURN_IF_ERROR(SkipBlocksOutsideWindow(cursor));
+    if (!cursor.blocks.empty()) cursors.push_back(std::move(cursor));
     return absl::OkStatus();
   };
   for (const SegmentRef& segment : contents_.segments->live) {
@@ -87,23 +100,23 @@ absl::StatusOr<std::vector<VersionCollector::Block>> VersionCollector::ListBlock
     if (segment->summary.min_timestamp > position_.window_end) continue;
     NYALA_RETURN_IF_ERROR(add_blocks(*segment));
   }
-  std::ranges::stable_sort(
-      blocks, {}, [](const Block& block) -> std::string_view { return block.entry->first_key; });
-  return blocks;
+  return cursors;
 }
 
-bool VersionCollector::MayHaveVersions(const BlockEntry& block, SegmentKind kind) const {
-  // The first timestamp of a live row may precede the block's lowest.
-  const Timestamp min_timestamp = kind == SegmentKind::kHistory ? block.min_timestamp : 0;
-  return block.max_timestamp > position_.timestamp && min_timestamp <= position_.window_end &&
-         Order(block.last_key, block.max_timestamp) >= start_ &&
-         (keys_.upper.empty() || block.first_key < keys_.upper) &&
-         !IsPastPage({block.first_key, min_timestamp});
+absl::Status VersionCollector::SkipBlocksOutsideWindow(BlockCursor& cursor) const {
+  for (; !cursor.blocks.empty(); cursor.blocks = cursor.blocks.subspan(1)) {
+    const BlockEntry& block = cursor.blocks.front();
+    if (block.max_timestamp > position_.timestamp &&
+        GetEarliestChange(*cursor.reader, block) <= position_.window_end) {
+      NYALA_ASSIGN_OR_RETURN(cursor.bounds, GetKeyBounds(*cursor.reader, block));
+      break;
+    }
+  }
+  return absl::OkStatus();
 }
 
-absl::Status VersionCollector::CollectBlock(Block block) {
-  SegmentReader& reader = *block.reader;
-  NYALA_ASSIGN_OR_RETURN(SegmentReader::DirectoryRef directory, reader.GetDirectory(*block.entry));
+absl::Status VersionCollector::CollectBlock(SegmentReader& reader, const BlockEntry& block) {
+  NYALA_ASSIGN_OR_RETURN(SegmentReader::DirectoryRef directory, reader.GetDirectory(block));
   NYALA_ASSIGN_OR_RETURN(const auto begins, reader.GetSystemPage(*directory, kBeginColumn));
   NYALA_ASSIGN_OR_RETURN(const auto spans, reader.GetSystemPage(*directory, kSpanColumn));
   const bool is_history = reader.segment().summary.kind == SegmentKind::kHistory;
@@ -114,7 +127,7 @@ absl::Status VersionCollector::CollectBlock(Block block) {
     return std::pair(begin, is_history ? begin + span : begin - span);
   };
   std::vector<uint32_t> rows;
-  for (uint32_t row = 0; row < block.entry->row_count; ++row) {
+  for (uint32_t row = 0; row < block.row_count; ++row) {
     const auto [begin, other_timestamp] = get_timestamps(row);
     if (IsInWindow(begin) || IsInWindow(other_timestamp)) rows.push_back(row);
   }

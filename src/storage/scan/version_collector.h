@@ -7,6 +7,7 @@
 
 #include <deque>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -14,6 +15,7 @@
 
 #include "absl/status/status.h"
 #include "storage/scan/version_page.h"
+#include "storage/segment/key_bounds.h"
 
 namespace nyala::storage {
 
@@ -58,9 +60,11 @@ class VersionCollector {
  private:
   using Order = std::pair<std::string_view, Timestamp>;
 
-  struct Block {
+  // The blocks of one segment that are still to be read.
+  struct BlockCursor {
     SegmentReader* reader;
-    const BlockEntry* entry;
+    std::span<const BlockEntry> blocks;
+    KeyBounds bounds = {};  // Of the first. The index may have only a prefix that all keys share.
   };
 
   bool IsInWindow(Timestamp timestamp) const {
@@ -68,9 +72,9 @@ class VersionCollector {
   }
   bool IsPastPage(Order order) const { return end_ && order >= Order(end_->first, end_->second); }
   bool IsInPage(Order order) const;
-  absl::StatusOr<std::vector<Block>> ListBlocks();
-  bool MayHaveVersions(const BlockEntry& block, SegmentKind kind) const;
-  absl::Status CollectBlock(Block block);
+  absl::StatusOr<std::vector<BlockCursor>> OpenSegments();
+  absl::Status SkipBlocksOutsideWindow(BlockCursor& cursor) const;
+  absl::Status CollectBlock(SegmentReader& reader, const BlockEntry& block);
   void CollectMemtable(const MemtablePrefix& prefix);
   void MergeNewVersions(size_t old_count);
 
