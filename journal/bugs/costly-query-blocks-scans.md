@@ -25,7 +25,7 @@ then never doubles it, and repeats a page of 6 s for ever. The answer is `Deadli
 by expiring while a request waited.
 
 **Tests.** `tests/cluster/test_costly_queries.py`, `LikePatternTest.StopsWithinOneCell`, `QuerySinkTest.ComputingInterruptsABatchButWaitingDoesNot`,
-`MemoryBoundTest.PageAndChecksumEndAtTheirCallersRequest`.
+`MemoryBoundTest.PageAndChecksumEndAtTheirCallersRequest`, `ReaderLimitsTest.KeysOfATimedOutGetAreNotLookedUp`.
 
 **Remaining.** A server knows only the timeout of one request, 5 to 80 s, and not that of the scan. A scan that its client has closed
 can therefore use one thread for that long.

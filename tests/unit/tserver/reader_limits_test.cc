@@ -112,5 +112,31 @@ TEST_F(ReaderLimitsTest, CachedSpecificationIsNotSharedBetweenCallers) {
                    .has_error());
 }
 
+TEST_F(ReaderLimitsTest, KeysOfATimedOutGetAreNotLookedUp) {
+  constexpr int64_t kKeyCount = 1000;
+  options_.host.disk_stall_timeout = 1h;
+  StartCluster();
+  std::string rows;
+  proto::GetRequest request;
+  auto& read = *request.add_reads();
+  read.set_tablet_id(kTabletId.value());
+  read.set_schema_version(schema_->version());
+  for (int64_t id = 0; id < kKeyCount; ++id) {
+    rows += EncodeRow(Operation::kUpsert, id, id, "note");
+    read.add_encoded_keys(*schema::EncodeKey(*schema_, {{schema::Value(id)}}));
+  }
+  ASSERT_FALSE(WriteRows(rows).has_error());
+  CheckpointAllReplicas();
+  const int leader = WaitForLeader();
+  const auto call = StartCall<proto::GetResponse>(leader, proto::METHOD_GET, request);
+  ASSERT_TRUE(world_.RunUntil([&] { return GetMetric(leader, "segment_lookup_keys_total") > 0; }));
+  nodes_[leader]->SetDiskHanging(true);
+  world_.RunFor(1min);
+  ASSERT_TRUE(absl::IsDeadlineExceeded(call->status)) << call->status;
+  nodes_[leader]->SetDiskHanging(false);
+  world_.RunFor(5s);
+  EXPECT_LT(GetMetric(leader, "segment_lookup_keys_total"), kKeyCount / 2);
+}
+
 }  // namespace
 }  // namespace nyala::tserver
