@@ -23,4 +23,9 @@ At 128 MiB the peaks were too brief for `MemoryLimiter`'s warning, which waits u
 That is 32 MiB at a limit of 256 MiB, so larger servers are not affected. An update may keep a larger row, but not grow it.
 `IsolationTest.RowThatDoesNotFitTheMemoryLimitIsRejectedAlone`.
 
+That was not enough: twelve rows of the largest allowed size, instead of three, peaked at 88, 169 and 448 MiB with limits of 64, 128 and 256.
+A merge held one such row of each input. It now frees a row of two blocks or more after decoding it, and reads it again when it is written.
+The writers free their buffers after such a row. The same runs peak at 60, 101 and 200 MiB. Merges read those rows twice.
+`MergeMemoryTest.HoldsOneLargeRowAtATime`.
+
 **Remaining.** A follower with a smaller limit than its leader's cannot refuse a row, and neither does a standby.

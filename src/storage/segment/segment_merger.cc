@@ -99,10 +99,23 @@ struct SegmentMerger::Cursor {
     return !is_default_entry[position].empty() && is_default_entry[position][entry];
   }
 
+  // Frees the strings of the block's last row, apart from its key.
+  void ReleaseLastRow() {
+    is_last_row_released = true;
+    for (ColumnVector& column : std::span(columns).subspan(kSystemColumnCount)) {
+      if (column.is_integer || column.has_dictionary) continue;
+      column.offsets[row_count] = column.offsets[row_count - 1];
+      PodBuffer<char> bytes(column.offsets[row_count]);
+      std::copy_n(column.bytes.data(), bytes.size(), bytes.data());
+      column.bytes = std::move(bytes);
+    }
+  }
+
   Ordinal key_ordinal = 0;
   std::string_view key;
   uint32_t row = 0;
   uint32_t row_count = 0;
+  bool is_last_row_released = false;
   std::vector<ColumnVector> columns;  // Of the current block, in the output's layout.
   // For each column with a shared default: whether each entry equals it.
   std::vector<std::vector<bool>> is_default_entry;
@@ -188,6 +201,7 @@ SegmentMerger::SegmentMerger(std::span<const SegmentRef> inputs, const Settings&
                              SegmentCaches& caches, SegmentWriter& live_writer,
                              SegmentWriter& history_writer)
     : settings_(settings),
+      min_large_row_bytes_(live_writer.GetMinLargeRowBytes()),
       live_(std::make_unique<Output>(live_writer)),
       history_(std::make_unique<Output>(history_writer)) {
   cursors_.reserve(inputs.size());
@@ -229,7 +243,10 @@ absl::StatusOr<bool> SegmentMerger::LoadNextBlock(Cursor& cursor) {
   const std::vector<BlockEntry>& blocks = cursor.reader.index().blocks;
   while (cursor.next_block < blocks.size()) {
     NYALA_ASSIGN_OR_RETURN(const bool has_row, LoadBlock(cursor, blocks[cursor.next_block++]));
-    if (has_row) return true;
+    if (!has_row) continue;
+    cursor.is_last_row_released = false;
+    if (cursor.row_bytes[cursor.row_count - 1] >= min_large_row_bytes_) cursor.ReleaseLastRow();
+    return true;
   }
   return false;
 }
@@ -333,11 +350,28 @@ absl::Status SegmentMerger::AdvanceTop() {
   return absl::OkStatus();
 }
 
-void SegmentMerger::AppendHistory(const Cursor& cursor, Timestamp end) {
+absl::Status SegmentMerger::AppendRow(Output& output, Cursor& cursor, Timestamp span) {
+  const uint32_t row = cursor.row;
+  if (!cursor.is_last_row_released || row + 1 < cursor.row_count) [[likely]] {
+    output.AppendRow(cursor, span);
+    return absl::OkStatus();
+  }
+  // The block's other rows keep their addresses, which the outputs may hold.
+  NYALA_RETURN_IF_ERROR(
+      LoadBlock(cursor, cursor.reader.index().blocks[cursor.next_block - 1]).status());
+  cursor.MoveToRow(row);
+  output.AppendRow(cursor, span);
+  output.CopyRows();
+  cursor.ReleaseLastRow();
+  return absl::OkStatus();
+}
+
+absl::Status SegmentMerger::AppendHistory(Cursor& cursor, Timestamp end) {
   if (end > settings_.history_floor &&
       (settings_.keeps_history_tombstones || !cursor.IsTombstone())) {
-    history_->AppendRow(cursor, end - cursor.GetUnsigned(kBeginColumn));
+    return AppendRow(*history_, cursor, end - cursor.GetUnsigned(kBeginColumn));
   }
+  return absl::OkStatus();
 }
 
 absl::Status SegmentMerger::MergeLiveKey() {
@@ -346,7 +380,7 @@ absl::Status SegmentMerger::MergeLiveKey() {
   };
   const Timestamp first_timestamp = get_first_timestamp(*heap_[0]);
   while (true) {
-    const Cursor& top = *heap_[0];
+    Cursor& top = *heap_[0];
     // The next version of the key, if there is one, is in a child of the top.
     const Cursor* newer = nullptr;
     for (size_t child = 1; child <= 2 && child < heap_.size(); ++child) {
@@ -358,13 +392,14 @@ absl::Status SegmentMerger::MergeLiveKey() {
       if (!top.IsTombstone() ||
           (settings_.keeps_tombstones &&
            top.GetUnsigned(kBeginColumn) > settings_.dropped_tombstone_timestamp)) {
-        live_->AppendRow(top, top.GetUnsigned(kBeginColumn) - first_timestamp);
+        NYALA_RETURN_IF_ERROR(
+            AppendRow(*live_, top, top.GetUnsigned(kBeginColumn) - first_timestamp));
       }
       return AdvanceTop();
     }
     // Segments of two replicas can overlap in time. The history of `newer` then has this row.
     const Timestamp end = get_first_timestamp(*newer);
-    if (end > top.GetUnsigned(kBeginColumn)) AppendHistory(top, end);
+    if (end > top.GetUnsigned(kBeginColumn)) NYALA_RETURN_IF_ERROR(AppendHistory(top, end));
     NYALA_RETURN_IF_ERROR(AdvanceTop());
   }
 }
@@ -377,8 +412,9 @@ absl::Status SegmentMerger::MergeRows(uint64_t max_bytes) {
     if (is_live) {
       NYALA_RETURN_IF_ERROR(MergeLiveKey());
     } else {
-      const Cursor& top = *heap_[0];
-      AppendHistory(top, top.GetUnsigned(kBeginColumn) + top.GetUnsigned(kSpanColumn));
+      Cursor& top = *heap_[0];
+      NYALA_RETURN_IF_ERROR(
+          AppendHistory(top, top.GetUnsigned(kBeginColumn) + top.GetUnsigned(kSpanColumn)));
       NYALA_RETURN_IF_ERROR(AdvanceTop());
     }
     if (merged_bytes_ >= stop_bytes) break;

@@ -1,4 +1,4 @@
-// Merges segments by key, holding one decoded block of each.
+// Merges segments by key, holding one decoded block of each, and one large row of them all.
 #pragma once
 
 #include <memory>
@@ -55,9 +55,11 @@ class SegmentMerger {
   absl::Status AdvanceTop();
   void SiftDown();
   absl::Status MergeLiveKey();
-  void AppendHistory(const Cursor& cursor, Timestamp end);
+  absl::Status AppendRow(Output& output, Cursor& cursor, Timestamp span);
+  absl::Status AppendHistory(Cursor& cursor, Timestamp end);
 
   const Settings settings_;
+  const uint64_t min_large_row_bytes_;
   std::vector<Cursor> cursors_;
   std::vector<Cursor*> heap_;  // The top has the lowest key, and among those the oldest input.
   std::unique_ptr<Output> live_;

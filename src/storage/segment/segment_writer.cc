@@ -254,6 +254,10 @@ void SegmentWriter::WriteBlock() {
     stripe_writer_.AddBlock(std::move(block));
   }
   for (ColumnVector& column : columns()) column.Clear();
+  if (reserved_bytes_ >= GetMinLargeRowBytes()) {
+    for (ColumnVector& column : columns()) column.bytes = {};
+    column_bytes_ = {};
+  }
   reserved_row_count_ = 0;
   reserved_bytes_ = 0;
 }

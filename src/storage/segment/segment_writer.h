@@ -39,6 +39,9 @@ class SegmentWriter {
            reserved_bytes_ >= options_.block_bytes;
   }
 
+  // A row of this size is the last of its block, and takes most of its memory.
+  uint64_t GetMinLargeRowBytes() const { return 2 * options_.block_bytes; }
+
   // The system columns, then those of the schema.
   std::span<ColumnVector> columns() { return {columns_.data(), index_.columns.size()}; }
 

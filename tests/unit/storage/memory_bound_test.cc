@@ -128,5 +128,48 @@ TEST(MergeMemoryTest, AddedColumnsTakeNoMemoryForEachRowOfAnInput) {
   EXPECT_LT(peak_bytes - initial_bytes, 6 * kMiB);
 }
 
+TEST(MergeMemoryTest, HoldsOneLargeRowAtATime) {
+  constexpr int64_t kSegmentCount = 8;
+  constexpr size_t kRowBytes = 4 * kMiB;
+  TestServer server({.compaction_step_bytes = 1});
+  TestTablet& tablet =
+      server.AddTablet(schema::Schema::Create({{"id", {schema::TypeKind::kInt64}},
+                                               {"payload", {schema::TypeKind::kBinary}},
+                                               {"old", {schema::TypeKind::kBinary}}},
+                                              {"id"})
+                           .value());
+  const auto make_row = [](int64_t id, size_t byte_count) {
+    std::string id_bytes;
+    AppendFixed(id_bytes, id);
+    return ModelRow{{kIdColumn, id_bytes},
+                    {kPayloadColumn, std::string(byte_count, static_cast<char>('a' + id))}};
+  };
+  for (int64_t id = 0; id + 1 < kSegmentCount; ++id) {
+    tablet.WriteRow(server.IssueTimestamp(), make_row(id, 10));
+    tablet.WriteRow(server.IssueTimestamp(), make_row(kSegmentCount + id, kRowBytes));
+    server.CheckpointAll();
+  }
+  server.world().RunFor(1s);
+  ASSERT_EQ(server.GetMetric("storage_merges_total"), 0);
+  const size_t initial_bytes = GetHeapBytes();
+  tablet.store->SetSchema(schema::SchemaAlteration{.drop_columns = {"old"}}
+                              .ApplyTo(*tablet.store->GetSchema())
+                              .value());
+  size_t peak_bytes = initial_bytes;
+  ASSERT_TRUE(server.world().RunUntil(
+      [&] {
+        peak_bytes = std::max(peak_bytes, GetHeapBytes());
+        return server.GetMetric("storage_merges_total") > 0;
+      },
+      1min));
+  EXPECT_LT(peak_bytes - initial_bytes, 2 * kRowBytes);
+  for (int64_t id = 0; id + 1 < kSegmentCount; ++id) {
+    for (const ModelRow& row : {make_row(id, 10), make_row(kSegmentCount + id, kRowBytes)}) {
+      EXPECT_TRUE(tablet.LookUpRow(tablet.EncodeKey(row)).value() ==
+                  EncodeRowValue(row, *tablet.store->GetSchema()));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace nyala::storage
