@@ -20,7 +20,8 @@ writer would all have to work on the frame's own bytes.
 At 128 MiB the peaks were too brief for `MemoryLimiter`'s warning, which waits until the budgets are at their minimum.
 
 **Fix.** The leader rejects a row, or an atomic group, above a sixth of its divisible memory, with a row error that names `--memory-limit`.
-That is 32 MiB at a limit of 256 MiB, so larger servers are not affected. An update may keep a larger row, but not grow it.
+That is 32 MiB at a limit of 256 MiB, so larger servers are not affected. A larger row that is already stored can be updated.
+The first version did not let it grow, which a tester showed to reject ordinary updates after an upgrade.
 `IsolationTest.RowThatDoesNotFitTheMemoryLimitIsRejectedAlone`.
 
 That was not enough: twelve rows of the largest allowed size, instead of three, peaked at 88, 169 and 448 MiB with limits of 64, 128 and 256.

@@ -264,10 +264,10 @@ absl::Status RowEvaluator::MergeRow(const schema::WriteRow& row, const std::stri
   merged_value_.clear();
   schema::AppendRowValue(schema, cells_, merged_value_);
   NYALA_RETURN_IF_ERROR(schema::CheckRowValueSize(merged_value_.size()));
-  // A row that a server with more memory has accepted can still be updated.
-  const size_t existing_bytes = existing_value != nullptr ? existing_value->size() : 0;
-  if (merged_value_.size() <= std::max(options_.max_row_bytes, existing_bytes))
-    return absl::OkStatus();
+  // A row that an earlier release or a higher limit has accepted can still be updated.
+  const bool was_too_large =
+      existing_value != nullptr && existing_value->size() > options_.max_row_bytes;
+  if (was_too_large || merged_value_.size() <= options_.max_row_bytes) return absl::OkStatus();
   return MakeRowSizeError(merged_value_.size(), options_.max_row_bytes);
 }
 
