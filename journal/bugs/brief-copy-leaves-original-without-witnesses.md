@@ -1,24 +1,25 @@
-# A copy of a disk that ran for seconds left the original without witnesses
+# A copy of a disk that ran for seconds leaves the original without witnesses (open)
 
-**Found by** an independent model tester, with `brief_duplicate_boot_disables_original` and `late_message_counts_as_rollback`.
+**Found by** independent model testers, with `brief_duplicate_boot_disables_original` and `late_message_counts_as_rollback`.
 
-**Symptom.** A copy of a server's disk was started, and ended before its boot was confirmed. The original stayed a voter, but no witness
-accepted it again. Nothing replaced it, and one more failure stopped tablets that had two of three replicas.
+**Symptom.** A copy of a server's disk is started, and ends before its boot is confirmed. The original stays a voter, but no witness
+accepts it again. Nothing replaces it, and one more failure stops tablets that have two of three replicas. A restart of the original repairs it.
 
 **Cause.** A witness records the copy's boot, and then refuses the earlier one for good, since it cannot know whether the copy has served.
-The original treated such a refusal as no answer, and its peers, which had never seen the copy serve, kept accepting it.
+The original treats such a refusal as no answer, and its peers, which have never seen the copy serve, keep accepting it.
 
-**Fix.** A server whose other witnesses have been no quorum for 5 s quarantines its data and joins as a new one, as its next start would.
-That is the loss of one disk, so no quorum changes, and neither does the model. It keeps its data while a group lacks a voter, or has no
-majority without it. It also does while it refuses a confirmed boot itself: otherwise clones of several machines would empty all of them.
+**Tried, and undone.** The original quarantined its data and joined as a new server, as its next start would.
 
-**Rejected.** A quorum that has seen the copy only unconfirmed could ban it and accept the original, without moving data. That needs a
-new record and a new rule, and would not cover a copy that was confirmed before it stopped.
+| Condition for that | Result |
+|---|---|
+| Refused for 5 s, all voters reachable, and it has itself refused no confirmed boot (e5897327) | Two originals among twelve servers are rarely each other's witnesses. Both left within 4 ms, and their tablets lost the majority. An intact server also left during a recovery of the masters. |
+| Instead, it reports missing witnesses, and then asks each other voter for its own | Two never leave together. In 2 of 24 seeds one left just before the other reported, and their tablets could elect no leader. |
+| The same after 15 s | 60 seeds passed. Not kept: a copy that starts during the repair still stops tablets, and a server would still empty an intact disk on its own judgement. |
 
-**The counter.** `rollbacks_witnessed_total` also rose when a killed process's queued call arrived after the next boot's. A boot that a
+**Left to try.** The masters could drain such a server, which keeps its data until it is replaced. Or a quorum that has seen the copy only
+unconfirmed could ban it and accept the original; that needs a new record and a new rule in the model.
+
+**The counter (fixed).** `rollbacks_witnessed_total` also rose when a killed process's queued call arrived after the next boot's. A boot that a
 later one has superseded has lost nothing, and is no longer counted.
 
-**What remains.** After copies of several machines, or with a sole replica, the verdict has `missing_witnesses` until an operator restarts
-those servers one at a time.
-
-**Tests.** The four of `BriefDuplicateBootTest`. Each condition was removed in turn, and each removal fails one of them.
+**Tests.** `BriefDuplicateBootTest.KnownIssueOriginalIsNotReplaced` is the expected failure. `BriefDuplicateBootInLargeClusterTest` fails with the first attempt.

@@ -403,19 +403,6 @@ class AssembledHost final : public Host {
                 }};
   }
 
-  bool AreReplicasRedundant() const {
-    return std::ranges::all_of(replicas_.replicas(), [&](const auto& entry) {
-      const raft::Group& group = entry.second->group();
-      const raft::Configuration& configuration = group.GetActiveConfiguration();
-      const auto is_missing = [&](const raft::Member& member) {
-        return member.can_vote() && !liveness_.IsReachable(member.id.server_id);
-      };
-      return std::ranges::none_of(configuration.members, is_missing) &&
-             configuration.HasQuorum(
-                 [&](size_t index) { return configuration.members[index].id != group.self(); });
-    });
-  }
-
   PositionPublisher::Callbacks MakePublisherCallbacks() {
     return {
         .on_progress =
@@ -423,8 +410,7 @@ class AssembledHost final : public Host {
               activation_.UpdateActivation();
               replicas_.ScheduleFlush();
             },
-        .on_rollback_detected = [this](const std::string& reason) { RejoinAsNewServer(reason); },
-        .are_replicas_redundant = [this] { return AreReplicasRedundant(); }};
+        .on_rollback_detected = [this](const std::string& reason) { RejoinAsNewServer(reason); }};
   }
 
   ReplicaSet::Callbacks MakeReplicaCallbacks() {

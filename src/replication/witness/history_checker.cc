@@ -63,7 +63,6 @@ proto::HistoryCheckResult HistoryChecker::CheckBootHistory(ServerId server_id,
 
 void HistoryChecker::RecordRefusal(const proto::BootHistory& history,
                                    const proto::WitnessRecord& record) {
-  if (IsConfirmed(history)) last_divergence_time_ = environment_.GetTime();
   if (!IsSuperseded(history, record)) {
     environment_.runtime.metrics.CountEvent("rollbacks_witnessed_total");
   }

@@ -4,8 +4,6 @@
 // lost.
 #pragma once
 
-#include <optional>
-
 #include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
 #include "proto/replica_storage.pb.h"
@@ -24,9 +22,6 @@ class HistoryChecker {
 
   // `record` has contradicted `history`.
   void RecordRefusal(const proto::BootHistory& history, const proto::WitnessRecord& record);
-
-  // When this server last refused a confirmed boot.
-  std::optional<MonotonicTime> last_divergence_time() const { return last_divergence_time_; }
 
   // The highest witnessed offset that this boot of the server has announced, or zero.
   uint64_t GetAnnouncedOffset(ServerId server_id, BootId boot_id) const;
@@ -61,7 +56,6 @@ class HistoryChecker {
   WitnessRecordMap new_boots_;  // Accepted, but without a witnessed position so far.
   absl::btree_map<ServerId, bool> is_new_boot_by_unlogged_server_;
   absl::btree_set<ServerId> lost_server_ids_;
-  std::optional<MonotonicTime> last_divergence_time_;
   Timer sync_timer_;
 };
 

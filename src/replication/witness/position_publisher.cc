@@ -271,27 +271,6 @@ bool PositionPublisher::HasReconfirmation() const {
                                GetQuorumValue(&Link::answered_offset) != 0);
 }
 
-// Witnesses that have recorded a boot from a copy of this disk refuse this boot for good, even if
-// the copy has stopped. This server then counts in no witnessed majority. It keeps its replicas
-// while it refuses another server itself, since copies of several machines must not empty them all.
-void PositionPublisher::RejoinIfSuperseded() {
-  const MonotonicTime now = environment_.GetTime();
-  absl::btree_set<ServerId> refusing_ids;
-  for (const auto& [witness_id, link] : links_) {
-    if (now - link->refusal_start_time.value_or(now) >= kCallTimeout) {
-      refusing_ids.insert(witness_id);
-    }
-  }
-  const std::optional<MonotonicTime> divergence_time = history_checker_.last_divergence_time();
-  if (refusing_ids.empty() || HasQuorumWithout(refusing_ids) ||
-      (divergence_time && now - *divergence_time < kCallTimeout) ||
-      !callbacks_.are_replicas_redundant()) {
-    return;
-  }
-  callbacks_.on_rollback_detected("a copy of this disk was started, as these witnesses know: " +
-                                  FormatServers(refusing_ids));
-}
-
 void PositionPublisher::Tick() {
   CheckForSuspension();
   const MonotonicTime now = environment_.GetTime();
@@ -310,7 +289,6 @@ void PositionPublisher::Tick() {
   PublishPosition(/*is_deferrable=*/environment_.rounds.interval() > 0s);
   UpdateWitnessedOffset();
   ReportSilentWitnesses();
-  RejoinIfSuperseded();
 }
 
 void PositionPublisher::PublishPosition(bool is_deferrable) {
@@ -457,11 +435,6 @@ bool PositionPublisher::AcceptResponse(ServerId witness_id, Link& link,
                      !is_misrouted && IsSuccessor(responder_id, witness_id);
   if (link.has_diverged) return false;
   server_state_.RaiseMasterEpoch(response.master_epoch());
-  if (responder_id != witness_id || response.verdict() != proto::HISTORY_DIVERGED) {
-    link.refusal_start_time.reset();
-  } else if (!link.refusal_start_time) {
-    link.refusal_start_time = environment_.GetTime();
-  }
   link.has_new_successor = link.is_replaced && response.is_at_first_address();
   link.is_leaving = responder_id == witness_id && response.is_leaving();
   for (const uint64_t lost_id : response.lost_server_ids()) {

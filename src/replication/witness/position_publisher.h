@@ -31,8 +31,6 @@ class PositionPublisher {
   struct Callbacks {
     Task on_progress;  // HasConfirmation() or IsWitnessed() may have changed.
     absl::AnyInvocable<void(const std::string& reason)> on_rollback_detected;
-    // Whether each group has a majority without this server, and all of its voters are reachable.
-    absl::AnyInvocable<bool() const> are_replicas_redundant;
   };
 
   PositionPublisher(HostEnvironment& environment, SharedLog& log, ServerState& server_state,
@@ -149,8 +147,6 @@ class PositionPublisher {
     bool is_replaced = false;
     bool has_new_successor = false;  // Unlike a server that has moved, it proves a lost disk.
     bool has_diverged = false;
-    // Since when it has refused this boot. The first answer that accepts it resets this.
-    std::optional<MonotonicTime> refusal_start_time;
     bool is_leaving = false;
   };
 
@@ -180,7 +176,6 @@ class PositionPublisher {
   bool IsSilent(const Link& link) const;
   std::string DescribeSilentWitnesses() const;
   void ReportSilentWitnesses();
-  void RejoinIfSuperseded();
   void Tick();
   bool IsCallDue(const Link& link, wal::LogOffset min_offset) const;
   std::vector<ServerId> RankWitnesses() const;
