@@ -56,8 +56,13 @@ ReplicaSet::ReplicaSet(const ReplicaDependencies& dependencies, Callbacks callba
 
 void ReplicaSet::Start() {
   leader_check_timer_.Start(
-      environment_.GetTime() + environment_.runtime.random.AddJitter(kLeaderCheckInterval),
-      [this] { CheckLeaders(); });
+      environment_.GetTime() + environment_.runtime.random.AddJitter(kLeaderCheckInterval), [this] {
+        // DamageCleaner needs the tombstone in order to end the record of a damaged replica.
+        tombstones_.RemoveExpiredTombstones(environment_.GetTime(), [this](TabletId tablet_id) {
+          return dependencies_.server_state.damaged_replicas().contains(tablet_id);
+        });
+        CheckLeaders();
+      });
 }
 
 void ReplicaSet::CheckLeaders() {
@@ -114,8 +119,7 @@ absl::Status ReplicaSet::ReplaceState(HostedReplica& replica, raft::SnapshotPosi
 }
 
 void ReplicaSet::DeleteReplica(TabletId tablet_id, LogIndex added_index) {
-  LogIndex& tombstone = tombstones_[tablet_id];
-  tombstone = std::max(tombstone, added_index);
+  tombstones_.AddTombstone(tablet_id, added_index, environment_.GetTime());
   HostedReplica* replica = FindReplica(tablet_id);
   if (replica != nullptr && replica->group().self().added_index > added_index) return;
   creation_deadlines_.erase(tablet_id);
@@ -163,8 +167,7 @@ bool ReplicaSet::AwaitsLocalCreation(const MessageHeader& copy_request_header) {
 }
 
 bool ReplicaSet::IsDeleted(TabletId tablet_id, LogIndex added_index) const {
-  const auto found = tombstones_.find(tablet_id);
-  return found != tombstones_.end() && added_index <= found->second;
+  return tombstones_.Contains(tablet_id, added_index);
 }
 
 absl::btree_set<ServerId> ReplicaSet::ListVoters(bool includes_retired) const {

@@ -17,6 +17,7 @@
 #include "replication/replicas/failover_scheduler.h"
 #include "replication/replicas/hosted_replica.h"
 #include "replication/replicas/outbox.h"
+#include "replication/replicas/replica_tombstones.h"
 #include "replication/transport/message_coding.h"
 
 namespace nyala::replication {
@@ -128,7 +129,7 @@ class ReplicaSet {
   Checkpointer checkpointer_;
   ReplicaMap replicas_;
   absl::flat_hash_map<TabletId, HostedReplica*> replica_index_;  // For lookups only.
-  absl::flat_hash_map<TabletId, LogIndex> tombstones_;
+  ReplicaTombstones tombstones_;
   absl::flat_hash_map<TabletId, MonotonicTime> creation_deadlines_;  // See AwaitsLocalCreation().
   std::vector<TabletId> scheduled_tablet_ids_;
   // Element `depth` is the next replica for PrefetchForProcessing(depth), or null.
