@@ -10,3 +10,5 @@ A server also decodes the schema once for each bucket count of the table's range
 **Fix.** The estimate adds 176 bytes for each column, and counts each bucket count.
 
 **Test.** `DdlLimitsTest.DecodedColumnsCountAgainstTheServersMemory`.
+
+**Result.** 295 such tables are admitted, and the idle servers hold 64 to 74 MiB. The report's 6,000 altered tables of 61 columns were not run again.

@@ -27,5 +27,8 @@ by expiring while a request waited.
 **Tests.** `tests/cluster/test_costly_queries.py`, `LikePatternTest.StopsWithinOneCell`, `QuerySinkTest.ComputingInterruptsABatchButWaitingDoesNot`,
 `MemoryBoundTest.PageAndChecksumEndAtTheirCallersRequest`, `ReaderLimitsTest.KeysOfATimedOutGetAreNotLookedUp`.
 
+**Cost.** Server CPU time in three alternating runs on a busy machine, each of five scans of 3 million rows: `LIKE '%a_b%'` took 0.68 to 0.80 s
+instead of 0.59 to 0.70, and a scan of all rows 0.41 to 0.51 s instead of 0.37 to 0.42.
+
 **Remaining.** A server knows only the timeout of one request, 5 to 80 s, and not that of the scan. A scan that its client has closed
 can therefore use one thread for that long.

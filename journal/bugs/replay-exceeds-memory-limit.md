@@ -20,3 +20,8 @@ too large for the current limit is cut at once. The replay also frees the slots 
 | **Count the replay's memory while running** | Chosen |
 
 **Tests.** `RestartMemoryTest.*`.
+
+**Result.** After two million ignored writes, a start peaks at 101 MiB of 256, and at 32 MiB of 64. These are the kernel's peaks; no cap was applied.
+
+**Cost.** None was seen with two million one-row writes that store their rows, at 256 MiB: the memtables filled first, so both versions had 65 flush
+jobs and 84 merges (one run each).

@@ -18,4 +18,7 @@ queue. The turn that it frees goes to the newest waiter. Without slow senders, t
 
 **Tests.** `RpcLargeRequestTest.ManySlowSendersDoNotDelayAFastOne`, `RequestsThatWaitInTheSlowLaneComplete`.
 
-**Cost.** While senders are slow, large requests can hold half a budget more, and the first bytes of those that wait two more.
+**Result.** In one run of each version, the fast client's slowest write fell from 15.9 to 0.15 s.
+
+**Cost.** While senders are slow, large requests can hold half a budget more, and the first bytes of those that wait two more. The servers
+peaked at 122 to 132 MiB instead of 94 to 101.
