@@ -29,4 +29,7 @@ A merge held one such row of each input. It now frees a row of two blocks or mor
 The writers free their buffers after such a row. The same runs peak at 60, 101 and 200 MiB. Merges read those rows twice.
 `MergeMemoryTest.HoldsOneLargeRowAtATime`.
 
-**Remaining.** A follower with a smaller limit than its leader's cannot refuse a row, and neither does a standby.
+**Remaining.** Fifty to seventy such rows without a pause peak at 70, 124 and 309 MiB. With rows of 4 MiB, the first is still 66, so a lower size
+limit would gain little. No heap profile was taken. `stress/many_large_rows_exceed_memory_limit` is the expected failure.
+
+A follower with a smaller limit than its leader's cannot refuse a row, and neither does a standby.
