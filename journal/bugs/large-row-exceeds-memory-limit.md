@@ -30,6 +30,7 @@ The writers free their buffers after such a row. The same runs peak at 60, 101 a
 `MergeMemoryTest.HoldsOneLargeRowAtATime`.
 
 **Remaining.** Fifty to seventy such rows without a pause peak at 70, 124 and 309 MiB. With rows of 4 MiB, the first is still 66, so a lower size
-limit would gain little. No heap profile was taken. `stress/many_large_rows_exceed_memory_limit` is the expected failure.
+limit would gain little. An allocator that keeps no free pages still peaks at 65 and 295 MiB on one server, so that was a wrong guess.
+No heap profile was taken. `stress/many_large_rows_exceed_memory_limit` is the expected failure.
 
 A follower with a smaller limit than its leader's cannot refuse a row, and neither does a standby.
