@@ -7,6 +7,9 @@
 **Fix.** It always shuffles. That alone would refuse the savepoints of 0.5.0 at Flink's default parallelism, so `SavepointLayout` reads the savepoint's
 metadata, and omits the shuffle if that sink had none. The new graph's sink has a suffix in its name, which the metadata stores.
 
+An independent model tester found that the first version took the sink of another statement on the same table for one of 0.5.0, so an unchanged statement set
+could not be restored. A sink with the suffix now decides (`statementSetThatWritesOneTableTwiceIsRestored`).
+
 **Rejected.** A fixed UID does not help, since the ID of the operator before the sink changes too.
 
 **Cost.** A job with parallelism 1 serializes its rows once more. One that descends from such a savepoint of 0.5.0 still cannot be rescaled.

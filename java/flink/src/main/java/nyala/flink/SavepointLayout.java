@@ -2,6 +2,7 @@ package nyala.flink;
 
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import org.apache.flink.configuration.StateRecoveryOptions;
 import org.apache.flink.runtime.checkpoint.Checkpoints;
@@ -18,6 +19,7 @@ import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
  */
 final class SavepointLayout {
   static final String SHUFFLED_NAME_SUFFIX = " (shuffled)";
+  private static final String COMMITTER_NAME_SUFFIX = ": Committer";
 
   private SavepointLayout() {}
 
@@ -27,17 +29,22 @@ final class SavepointLayout {
     if (path.isEmpty()) {
       return false;
     }
-    String committerName = removeNodeId(sinkName + ": Committer");
+    String name = removeNodeId(sinkName);
     try {
       var location = AbstractFsCheckpointStorageAccess.resolveCheckpointPointer(path.get());
       try (var input = new DataInputStream(location.getMetadataHandle().openInputStream())) {
-        return Checkpoints.loadCheckpointMetadata(
-                input, SavepointLayout.class.getClassLoader(), location.getExternalPointer())
-            .getOperatorStates()
-            .stream()
-            .filter(state -> state.getParallelism() == 1)
-            .flatMap(state -> state.getOperatorName().stream())
-            .anyMatch(name -> removeNodeId(name).equals(committerName));
+        List<String> serialNames =
+            Checkpoints.loadCheckpointMetadata(
+                    input, SavepointLayout.class.getClassLoader(), location.getExternalPointer())
+                .getOperatorStates()
+                .stream()
+                .filter(state -> state.getParallelism() == 1)
+                .flatMap(state -> state.getOperatorName().stream())
+                .map(SavepointLayout::removeNodeId)
+                .toList();
+        // Other statements of the job may write the same table, under the name without the suffix.
+        return serialNames.contains(name + COMMITTER_NAME_SUFFIX)
+            && !serialNames.contains(name + SHUFFLED_NAME_SUFFIX + COMMITTER_NAME_SUFFIX);
       }
     } catch (IOException error) {
       throw new IllegalStateException(

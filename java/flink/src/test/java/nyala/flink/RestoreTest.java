@@ -239,6 +239,30 @@ class RestoreTest extends SinkTestBase {
     }
   }
 
+  @Test
+  void statementSetThatWritesOneTableTwiceIsRestored() throws Exception {
+    createTable(name, "--column total:int64");
+    for (int index = 0; index < 2; index++) {
+      var job = StreamExecutionEnvironment.getExecutionEnvironment(Configuration.fromMap(settings));
+      job.setParallelism(1);
+      var environment = declareSink(job, name, "id INT PRIMARY KEY NOT ENFORCED, total INT", "");
+      environment.createTemporaryView("indexes", createUnboundedIndexes(job));
+      createChangelogView(
+          environment,
+          "changes",
+          createUnboundedIndexes(job).map(id -> Row.of(-1, 0), Types.ROW(Types.INT, Types.INT)));
+      stopJob(
+          environment
+              .createStatementSet()
+              .addInsertSql("INSERT INTO sink SELECT * FROM changes")
+              .addInsertSql(
+                  "INSERT INTO sink SELECT CAST(f0 AS INT), 0 FROM indexes ON CONFLICT DO DEDUPLICATE")
+              .execute()
+              .getJobClient()
+              .orElseThrow());
+    }
+  }
+
   /** The option gives the operators of release 0.5.0. */
   @Test
   void changelogCopyWithoutShuffleIsRestored() throws Exception {
