@@ -66,7 +66,13 @@ unless the leader has seen a majority of other, intact voters acknowledge them.
 **The reserve.** The follower used to log its backlog until three quarters of the reserve were gone, which left nothing for the writes in
 progress. It now estimates the whole backlog from each message, and logs none of one that would take more than half.
 
-**Tests.** `FullFollowerTest`, `OutdatedSurvivorTest`, and two cases of `LogSalvageTest`.
+**Tests.** `FullFollowerTest`, `OutdatedSurvivorTest`, `SecondSkipTest`, two cases of `LogSalvageTest`, and the simulator's fault
+`filled_disk_in_outage`. Beside crashes, partitions and damage, 200 seeds had 707 skips and no failure. The durability checker first failed 9 of 260 seeds, because it compared
+an outdated state with the group's applied index. On real servers under load, scans resumed 4 to 5 s after the kill, and no acknowledged row was missing after the repair.
+
+**Model.** `tests/model/backlog_skip.pml` was written after the code. With three voters, Spin finds every committed entry on two disks, and in every later leader's
+log or snapshot, for four entries in one term, three in two, and two in three (0.3 to 1.7 million states). Each of four weakened rules fails. Larger searches did not end within a minute.
+It has no witnesses, changes of members or rolled-back disks; only the simulator combines the skip with those.
 
 **Cost.** The replica needs a whole copy later, instead of the log. It is reported as corrupt until then. Each received frame costs a lookup of its
 sender's disk flag.

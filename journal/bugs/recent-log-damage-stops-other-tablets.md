@@ -48,7 +48,9 @@ first plan, but an earlier summary would have revived a replica that a later rec
 **Test.** `TailSummaryTest.ArchiveCoversAnyNumberOfActiveTablets` destroys up to all of the records of 400 active tablets, and compares each salvage with that
 of the intact log. `DamagedArchiveHidesNoLoss` damages the archive too.
 
-**Cost.** One more unsynced write after a sync that fills the summary, of about 7 bytes for each tablet, and up to 8 MiB of disk space.
+**Cost.** One more unsynced write after a sync that fills the summary, of about 7 bytes for each tablet, and up to 8 MiB of disk space. With 2,000 active
+tablets, that write took 1.5 µs of CPU time for a batch of 200 entries, and 8 to 9 µs for one of 2,000. The summary took 36 to 40 ns and 78 to 85 ns per entry on the loop (three
+runs of a small program at `-O2`). On real servers with 900 tablets, 128 KiB of zeros near the log's end quarantined 0.5.0, and now cost only a rebuild.
 
 **What still quarantines** is the rest of the list above, and a full disk, which archives nothing.
 

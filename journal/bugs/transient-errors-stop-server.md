@@ -20,5 +20,8 @@ A failed sync of the log still ends the process, whatever its error: the kernel 
 
 **Cost.** None on the ordinary path.
 
+**Open.** `Tablet::FailEntry` still ends the process. The entry counts as applied by then, and some of its rows may be in the memtable, so the replica could
+neither be read nor checkpointed, and would pin the log. No trigger is known.
+
 **Left as it is.** `query::JoinPieces` decodes a batch that the same function's caller has just encoded, from pages that passed their checksums. No input
 or disk fault reaches its check.
