@@ -1,6 +1,8 @@
 // A tablet whose majority needs a follower that has lagged on a full disk.
 #include <bit>
 
+#include "proto/replica_storage.pb.h"
+#include "rpc/rpc_client.h"
 #include "tserver/tablet_server_options.h"
 #include "unit/client/simulated_cluster_fixture.h"
 
@@ -136,6 +138,24 @@ TEST_F(FullFollowerTest, OutdatedStateServesNoScanAndIsReplacedByACopy) {
   WriteRows(1);
   GetNode(follower_).Start();
   ExpectRepair();
+}
+
+TEST_F(FullFollowerTest, CopyThatAwaitedItsFlushDuringTheSkipGetsNoState) {
+  SimulatedNode& node = GetNode(full_);
+  node.SetFlushesHanging(true);
+  FillDiskAndWriteBacklog();
+  const Runtime runtime = world().AddNode("receiver").runtime();
+  rpc::RpcClient& receiver = GetNode("receiver").Own(rpc::RpcClient::Create(runtime));
+  proto::BeginCopyRequest request;
+  request.add_tablets()->set_tablet_id(LocateId(0).tablet_id);
+  Pending<absl::StatusOr<rpc::Reply<proto::BeginCopyResponse>>> reply;
+  receiver.Call<proto::BeginCopyResponse>({.address = full_, .timeout = 60s},
+                                          proto::METHOD_BEGIN_COPY, request, {},
+                                          reply.MakeCallback());
+  KillAndWaitForSkip(follower_);
+  ASSERT_FALSE(reply.is_ready());
+  node.SetFlushesHanging(false);
+  EXPECT_EQ(reply.Await(world()).value().message.checkpoints_size(), 0);
 }
 
 TEST_F(FullFollowerTest, ShortOutageCausesNoSkip) {
