@@ -19,6 +19,11 @@ The original treats such a refusal as no answer, and its peers, which have never
 **Left to try.** The masters could drain such a server, which keeps its data until it is replaced. Or a quorum that has seen the copy only
 unconfirmed could ban it and accept the original; that needs a new record and a new rule in the model.
 
+**A healthy verdict (fixed).** Another model tester's copy reached only one of the two other machines (`partly_witnessed_copy_passes_check`). Its servers
+refused the original but answered its probes, so it swapped them for each other every 2 s, and no refusal lasted long enough to be reported. The loss
+of the third machine then stopped tablets. A server now remembers who has refused its boot. It treats those as silent for good, and reports a
+change of witnesses while it has one. `ThreeMachinesTest.VerdictStaysTrueAfterACopyOfADiskHasReachedOneMachine` fails without that.
+
 **The counter (fixed).** `rollbacks_witnessed_total` also rose when a killed process's queued call arrived after the next boot's. A boot that a
 later one has superseded has lost nothing, and is no longer counted.
 

@@ -435,6 +435,11 @@ bool PositionPublisher::AcceptResponse(ServerId witness_id, Link& link,
                      !is_misrouted && IsSuccessor(responder_id, witness_id);
   if (link.has_diverged) return false;
   server_state_.RaiseMasterEpoch(response.master_epoch());
+  if (response.verdict() == proto::HISTORY_DIVERGED) {
+    refusing_ids_.insert(responder_id);
+  } else {
+    refusing_ids_.erase(responder_id);
+  }
   link.has_new_successor = link.is_replaced && response.is_at_first_address();
   link.is_leaving = responder_id == witness_id && response.is_leaving();
   for (const uint64_t lost_id : response.lost_server_ids()) {

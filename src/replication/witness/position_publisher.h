@@ -123,6 +123,10 @@ class PositionPublisher {
   // The server is lost or draining, or is a witness that was removed from the masters.
   bool IsLeaving(ServerId server_id) const;
 
+  // Whether the server's last answer as a witness has refused this confirmed boot, as after the
+  // start of a copy of this disk. Such a server still answers probes.
+  bool HasRefusedBoot(ServerId server_id) const { return refusing_ids_.contains(server_id); }
+
   // Since the first of the calls to the witness that have failed in a row.
   Duration GetFailureDuration(ServerId witness_id) const;
 
@@ -193,6 +197,7 @@ class PositionPublisher {
   Callbacks callbacks_;
   // Shared with open calls, which may outlast a change of witnesses.
   absl::btree_map<ServerId, std::shared_ptr<Link>> links_;
+  absl::btree_set<ServerId> refusing_ids_;  // Unlike `links_`, it outlasts a change of witnesses.
   std::vector<ServerId> draining_server_ids_;
   std::vector<ServerId> drained_server_ids_;
   wal::LogOffset configuration_ticket_ = 0;

@@ -56,7 +56,7 @@ proto::WitnessStatus WitnessRecruiter::GetStatus() const {
   for (const auto& member : server_state_.witness_configuration().members()) {
     const ServerId server_id(member.server_id());
     status.add_server_ids(server_id.value());
-    if (publisher_.IsLost(server_id) ||
+    if (publisher_.IsLost(server_id) || publisher_.HasRefusedBoot(server_id) ||
         publisher_.GetFailureDuration(server_id) >= kWitnessReplacementDelay) {
       status.set_is_changing(true);
     }
@@ -231,7 +231,7 @@ void WitnessRecruiter::FinishProbes() {
   ClockEstimator& estimator = environment_.hybrid_clock.estimator();
   absl::btree_set<ServerId> responder_ids;
   for (const WitnessCandidate& candidate : candidates) {
-    responder_ids.insert(candidate.server_id);
+    if (!publisher_.HasRefusedBoot(candidate.server_id)) responder_ids.insert(candidate.server_id);
     estimator.CompareMachineIds(machine_id, candidate.machine_id);
   }
   // A change that cannot complete would still add its witnesses to those that a start needs.
@@ -258,6 +258,10 @@ void WitnessRecruiter::FinishProbes() {
     // SelectWitnesses() keeps a silent third witness for kShrinkDelay, in case it returns.
     candidate->failure_duration =
         IsSilentRemovedMaster(member) ? Duration::max() : publisher_.GetFailureDuration(server_id);
+  }
+  for (WitnessCandidate& candidate : candidates) {
+    if (publisher_.HasRefusedBoot(candidate.server_id))
+      candidate.failure_duration = Duration::max();
   }
   // A silent peer is better than a sole witness, whose failure would stop all writes. An
   // unconfirmed boot would have to wait for it, though.

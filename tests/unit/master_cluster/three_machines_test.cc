@@ -111,6 +111,36 @@ TEST_P(ThreeMachinesTest, RestartToleratesOneMachineWithEmptyDisks) {
   EXPECT_TRUE(cluster_.GetTable("a").ok());
 }
 
+// The second machine then refuses the original for good, though it still answers its probes.
+TEST_P(ThreeMachinesTest, VerdictStaysTrueAfterACopyOfADiskHasReachedOneMachine) {
+  TestServer& original = cluster_.tservers[0];
+  TestServer& copy = cluster_.AddTabletServer();
+  copy.node.Crash(CrashKind::kKill);
+  copy.location = copy.machine_id = original.machine_id;
+  for (size_t index = 0; index < servers_.size(); ++index) {
+    if (index % kMachineCount == 1) continue;
+    cluster_.world.network().SetLinkBlocked(copy.node.name(), servers_[index]->node.name(), true);
+  }
+  original.node.Pause();
+  copy.node.disk().RestoreImage(original.node.disk().SaveImage());
+  copy.node.Start();
+  cluster_.world.RunFor(200ms);
+  copy.node.Crash(CrashKind::kKill);
+  original.node.Resume();
+
+  cluster_.world.RunFor(30s);
+  const Metric& change_count = original.node.metrics().GetMetric("witness_changes_total");
+  const int64_t initial_change_count = change_count.value();
+  const bool is_healthy = cluster_.PollUntil([&] {
+    return diagnosis::AssessCluster(cluster_.GetClusterStatus()).GetState() <=
+           HealthState::kWarning;
+  });
+  EXPECT_LE(change_count.value() - initial_change_count, 2);
+  if (!is_healthy) return;
+  StopMachine(2);
+  ExpectAvailableTablets();
+}
+
 INSTANTIATE_TEST_SUITE_P(ServerCounts, ThreeMachinesTest, testing::Values(1, 2, 4));
 
 }  // namespace
