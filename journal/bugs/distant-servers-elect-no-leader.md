@@ -18,5 +18,14 @@ still had no leader at 800 ms and 1 s. A handshake is continued by the next dial
 **Cost.** One more connection every 10 s to a peer that accepts connections but does not answer, such as a paused one. A distant peer is
 redialed later after a partition.
 
-**Remaining.** A round trip above 1.5 s exceeds the longest suspicion timeout and the first dial. Real servers elected no leader at 1.8 s,
-and in the simulator a creation times out at 2 s (`VeryDistantLinkTest`, an expected failure).
+## Longer round trips
+
+Two more constants were below the round trip. A sample of it was cut to the longest suspicion timeout, 1.5 s, so elections timed out
+before they could end. It may now be twice the link's minimum. And a probe for a witness had 1 s, so from that round trip on a server had only two of
+its peers as witnesses. The timeout now follows the answers, and doubles up to 8 s while there are none.
+
+The tests are `RoundTripSampleTest` and `DistantNewClusterTest`; without the second change, the servers have two witnesses or none.
+
+**Remaining.** At 2 s, a new simulated cluster was to create a table, lose a server, and then write and read. 4 of 20 seeds still failed, against 9 without the first
+change: two creations and two gets timed out, for causes that were not traced. At 2.4 s, three of four creations failed. `VeryDistantLinkTest` stays an expected failure.
+Real servers elected no leader at 1.8 s before these changes, and were not tried again.

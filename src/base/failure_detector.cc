@@ -53,7 +53,9 @@ void FailureDetector::DiscountLocalPause(Duration pause, MonotonicTime now) {
 }
 
 void FailureDetector::RecordRoundTrip(Duration round_trip_time, MonotonicTime now) {
-  round_trip_time = std::clamp(round_trip_time, Duration(), options_.max_timeout);
+  // A sample that spans an outage must not dominate the mean, but a link may be this long.
+  round_trip_time = std::clamp(round_trip_time, Duration(),
+                               std::max(options_.max_timeout, 2 * min_round_trip_time_));
   const double weight =
       last_round_trip_sample_time_
           ? std::clamp((now - *last_round_trip_sample_time_) / kMeanRoundTripPeriod,

@@ -15,7 +15,8 @@ constexpr Duration kCheckInterval = 1s;
 constexpr Duration kUrgentCheckInterval = 100ms;
 constexpr Duration kBatchingDelay = 5ms;
 constexpr Duration kMinRetryDelay = 10ms;
-constexpr Duration kProbeTimeout = 1s;
+constexpr Duration kMinProbeTimeout = 1s;
+constexpr Duration kMaxProbeTimeout = 8s;
 // Of peers, and of all known servers. A witness that is a peer is syncing its log anyway.
 constexpr size_t kSampleSize = 8;
 // This many have every kind of quorum without any one of them.
@@ -32,7 +33,8 @@ WitnessRecruiter::WitnessRecruiter(HostEnvironment& environment, const ServerSta
       publisher_(publisher),
       callbacks_(std::move(callbacks)),
       check_timer_(environment.runtime.executor),
-      sample_seed_(server_state.server_id().value()) {}
+      sample_seed_(server_state.server_id().value()),
+      probe_timeout_(kMinProbeTimeout) {}
 
 void WitnessRecruiter::ScheduleCheck() {
   const MonotonicTime deadline = environment_.GetTime() + kBatchingDelay;
@@ -174,9 +176,15 @@ void WitnessRecruiter::ProbeCandidates() {
     for (const std::string& address : ChooseAddressesToProbe()) {
       ++open_probe_count_;
       environment_.rpc_client.Call<proto::WitnessResponse>(
-          {.address = address, .cluster_id = server_state_.cluster_id(), .timeout = kProbeTimeout},
-          proto::METHOD_WITNESS, proto::WitnessRequest(), {}, [this, address](const auto& reply) {
+          {.address = address, .cluster_id = server_state_.cluster_id(), .timeout = probe_timeout_},
+          proto::METHOD_WITNESS, proto::WitnessRequest(), {},
+          [this, address, send_time = environment_.GetTime()](const auto& reply) {
             if (!reply.ok()) ++silent_candidate_count_;
+            // A timeout bounds the latency from below, unless another candidate has answered.
+            if (reply.ok() || (absl::IsDeadlineExceeded(reply.status()) && candidates_.empty())) {
+              probe_timeout_ = std::clamp(2 * (environment_.GetTime() - send_time),
+                                          kMinProbeTimeout, kMaxProbeTimeout);
+            }
             has_joining_candidate_ |=
                 absl::IsUnavailable(reply.status()) && !rpc::WasNeverSent(reply.status());
             if (reply.ok()) {

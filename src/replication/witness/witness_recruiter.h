@@ -52,6 +52,7 @@ class WitnessRecruiter {
   const Callbacks callbacks_;
   Timer check_timer_;
   uint64_t sample_seed_;
+  Duration probe_timeout_;  // Twice the latency of the last answer, within bounds.
   std::vector<WitnessCandidate> candidates_;  // Those that have answered the open probes.
   absl::btree_map<ServerId, PositionPublisher::Site> probed_sites_;  // At the last probes.
   size_t open_probe_count_ = 0;

@@ -87,5 +87,17 @@ TEST_F(FailureDetectorTest, OnlyTheMinimumRoundTripTimeExtendsTheDeadline) {
   EXPECT_EQ(detector_.min_round_trip_time(), 60ms);
 }
 
+TEST(RoundTripSampleTest, MeanExceedsTheLongestTimeoutOnlyOnALinkThatIsAlwaysThatLong) {
+  FailureDetector distant;
+  FailureDetector near;
+  near.RecordRoundTrip(1ms, MonotonicTime());
+  for (int index = 1; index <= 3; ++index) {
+    distant.RecordRoundTrip(2s, MonotonicTime() + index * 1s);
+    near.RecordRoundTrip(1min, MonotonicTime() + index * 1s);
+  }
+  EXPECT_EQ(distant.mean_round_trip_time(), 2s);
+  EXPECT_EQ(near.mean_round_trip_time(), FailureDetectorOptions().max_timeout);
+}
+
 }  // namespace
 }  // namespace nyala

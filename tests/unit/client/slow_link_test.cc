@@ -67,6 +67,28 @@ TEST_P(VeryDistantLinkTest, DistantServersFormACluster) {
   ExpectWorkingTable(client());
 }
 
+class DistantNewClusterTest : public SimulatedClusterFixture {
+ protected:
+  void SetUp() override { StartServers(); }
+};
+
+TEST_F(DistantNewClusterTest, ServersChooseFiveWitnesses) {
+  TestClient& admin = AddClient();
+  for (const auto& source : world().nodes()) {
+    for (const auto& target : world().nodes()) {
+      if (source == target) continue;
+      world().network().SetLinkImpairment(source->name(), target->name(), {.delay = 600ms});
+    }
+  }
+  ASSERT_THAT(admin.Run<absl::StatusOr<uint64_t>>(
+                  [&](auto on_done) { admin.core().InitializeCluster(2min, on_done); }),
+              IsOk());
+  world().RunFor(1min);
+  for (const char* name : {"master0", "tserver0"}) {
+    EXPECT_EQ(GetNode(name).metrics().GetMetric("witnesses").value(), 5) << name;
+  }
+}
+
 class SlowLinkTest : public SimulatedClusterFixture {
  protected:
   static constexpr int64_t kRowCount = 300;
