@@ -256,7 +256,8 @@ class RestoreTest extends SinkTestBase {
               .createStatementSet()
               .addInsertSql("INSERT INTO sink SELECT * FROM changes")
               .addInsertSql(
-                  "INSERT INTO sink SELECT CAST(f0 AS INT), 0 FROM indexes ON CONFLICT DO DEDUPLICATE")
+                  "INSERT INTO sink SELECT CAST(f0 AS INT), 0 FROM indexes"
+                      + " ON CONFLICT DO DEDUPLICATE")
               .execute()
               .getJobClient()
               .orElseThrow());
