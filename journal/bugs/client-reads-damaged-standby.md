@@ -7,4 +7,7 @@
 **Fix.** The command that marks the damage also raises the schema version, in the table and in the target of its operation. A survivor takes the catalog's schema as it is rebuilt, so it never serves the old version. The other tablets get
 it in `ALTERING`, which after a recovery includes the operation's new tablets. `nyala master recover` does the same.
 
+**A regression,** found by another model tester: `nyala master recover` raised the version of a copy's outdated schema above that of quarantined tablets, which could then not be rebuilt. It now leaves
+a table alone that has a tablet without a majority. So a running client can still read such a standby, unless its columns have changed.
+
 **Test.** The get in `StandbyRecoveryTest::ExpectDamage()`.

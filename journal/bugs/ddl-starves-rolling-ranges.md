@@ -12,6 +12,9 @@
 **A wrong first version** let such a drop also suspend another drop that only waited its second for a silent server. Ranges of 1 s then came late
 (`UnavailableTabletOfAnotherTableDelaysNoShortRange`). The drop now needs a blocked operation, and 5 s of future ranges.
 
-**Cost.** Suspensions do not nest. If an expired range loses its majority just as its drop suspends an operation, no range is added until it returns.
+**A second one** stopped the additions if an expired range lost its majority just as its drop had suspended an operation, as a model tester showed. Suspensions do not nest, so the next addition now merges
+that drop into the suspended operation (`RangesAreAddedWhileAnExpiryBesideAnAlterationWaitsToo`).
+
+**Cost.** That operation then also waits for the expired range.
 
 **Not fixed.** A user's later DDL still waits for the unfinished alteration, for [the same reasons](timed-out-rename-of-rolling-table.md).

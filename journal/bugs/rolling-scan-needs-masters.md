@@ -13,11 +13,16 @@
 | A record in one fixed tablet | Its failure would stop the rolling ranges. |
 | A record in any tablet of the table | The client would need all of them, which may be 100,000. |
 
-**Fix.** From feature level 5, any one tablet of the last four ranges logs the table's version before a later one with new ranges is published. If no master answers, the scan fences all of those tablets, and goes on unless one
+**Fix.** From feature level 5, any one tablet of the last ranges logs the table's version before a later one with new ranges is published. If no master answers, the scan fences all of those tablets, and goes on unless one
 has logged the cached version or a later one, is dropped, or was rebuilt by a forced recovery since. The publication follows that tablet's clock, so the scan is repeatable.
+
+**The first version took four ranges.** A model tester added two empty servers, which got all new ranges, and stopped both. The table then got no range, although three servers were healthy.
+The set now has as many ranges as have 256 buckets, and at least four (`OlderRangesRecordAnAdditionIfTheLastOnesAreUnavailable`).
+
+The record first named the table's current version, which after a restore of all disks can be below a running client's. It now names the last one before the new version.
 
 **Tests.** `RollingOutageTest.UnboundedScansNeedNoMaster`, `UnknownRangeTest` and `RollingFaultTest`, which passed 120 seeds and keeps six.
 
-**Cost.** One more commit for each addition. If no tablet of the last four ranges has a majority, the table gets no range until one has. Without masters, each such scan first waits for them, as a scan for tokens does.
+**Cost.** One more commit for each addition. If no tablet of those ranges has a majority, the table gets no range, and none expires, until one has. Without masters, each such scan first waits for them, as a scan for tokens does.
 
-**Remains.** Tables that never had rolling ranges keep their additions independent of their tablets, and so still need a master for such scans. So does a client that has missed the last addition or expiry, which it learns within a minute.
+**Remains.** A client that has reached no master since a restore of all disks does not learn of an undone drop. Tables that never had rolling ranges keep their additions independent of their tablets, and so still need a master for such scans. So does a client that has missed the last addition or expiry, which it learns within a minute.

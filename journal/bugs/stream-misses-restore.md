@@ -18,8 +18,11 @@ because its next stream might not ask the same tablet.
 
 A flush discards the delete of an absent key, so a delete is no evidence as such. Once a second at most, the leader checks whether the last one removed a row.
 
+**The first fix was incomplete.** A second tester undid a drop of a range, and split a tablet before the cursor was used again. A cursor's drop must now still be listed. After a split, the children's spans share the
+version, and the stream fails once the last of them lacks it.
+
 **Tests.** `RestoredStreamTest`, and `SourceRestoreTest.UndoneRowsOfAnOutageOfTheMastersStopTheStandby`, in which only the tablet servers lose anything.
 
 **Cost.** About 30 bytes per read. One search of timestamps per tablet after an election or the opening of a stream. One pass over the memtables per second for a tablet whose last change is a delete. None was measured.
 
-**Remains.** No version has been received for the rows of the preceding scan. After a split, only a new row gives evidence again. The progress of a killed replicator is up to 0.5 s old.
+**Remains.** No version has been received for the rows of the preceding scan. The check of deletes tries four keys, since each costs a pass over the memtables. The progress of a killed replicator is up to 0.5 s old.

@@ -102,7 +102,13 @@ void ChangeApplier::OpenStream() {
   start.set_resolved_timestamp(
       std::max(is_resumed_ ? progress_.resume_timestamp() : 0, progress_.source_timestamp()));
   if (is_resumed_) *start.mutable_spans() = progress_.resume_spans();
-  start.set_drop_timestamp(progress_.source_timestamp());
+  // A cursor names a drop, or its start. The checkpoint includes those up to it.
+  start.set_drop_timestamp(start.start_timestamp());
+  for (const TableDescriptionRef table = source_.table->GetDescription();
+       const DroppedRange& drop : table->dropped_ranges) {
+    if (drop.is_provisional || drop.timestamp > progress_.source_timestamp()) continue;
+    start.set_drop_timestamp(std::max(start.drop_timestamp(), drop.timestamp));
+  }
   *start.mutable_received_versions() = progress_.received_versions();
   const ChangeCursor cursor(client::CursorLog::AppendUpdate(nullptr, std::move(start)));
   source_.core.OpenChangeStream(

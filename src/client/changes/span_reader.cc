@@ -142,6 +142,11 @@ void SpanReader::AddPartition(const Span& partition, const proto::ChangeCursor& 
     Span span = partition;
     span.bounds.primary_keys = std::move(keys);
     span.position = std::move(position);
+    for (const proto::ReceivedVersion& version : cursor.received_versions()) {
+      if (version.partition_start() != span.bounds.partition.lower) continue;
+      span.received_version = version;
+      span.is_version_shared = true;
+    }
     unbound_spans_.push_back(&AddSpan(std::move(span)));
   };
   std::string next_key;
@@ -200,6 +205,7 @@ bool SpanReader::BindSpan(Span& span) {
   const TabletRef tablet = *cached;
   if (const std::string& end_key = tablet->bounds.primary_keys.upper;
       !end_key.empty() && keys.Contains(end_key)) {
+    span.is_version_shared = span.received_version.timestamp() != 0;
     Span& right = AddSpan(span);
     right.bounds.primary_keys.lower = keys.upper = end_key;
     unbound_spans_.push_back(&right);
@@ -208,12 +214,8 @@ bool SpanReader::BindSpan(Span& span) {
   }
   span.tablet = tablet;
   span.leadership_id = 0;
-  if (!MustHaveVersion(*tablet, span.received_version)) span.received_version.Clear();
-  for (const proto::ReceivedVersion& version : queue_.cursor_fields().received_versions()) {
-    if (version.timestamp() > span.received_version.timestamp() &&
-        MustHaveVersion(*tablet, version)) {
-      span.received_version = version;
-    }
+  if (keys == tablet->bounds.primary_keys && MustHaveVersion(*tablet, span.received_version)) {
+    ClaimSharedVersion(span);
   }
   bound_spans_.emplace(tablet->id, &span);
   for (Server* voter : tablet->voters) watcher_.AddServer(*voter);
@@ -341,7 +343,33 @@ void SpanReader::EndCall(Span& span) {
   if (span.is_due) due_spans_.push_back(&span);
 }
 
-absl::Status SpanReader::CheckHistory(const ChangePage& page) const {
+// Without `span` itself.
+std::vector<SpanReader::Span*> SpanReader::ListSpansSharingVersion(const Span& span) const {
+  std::vector<Span*> spans;
+  if (!span.is_version_shared) return spans;
+  for (const auto& other : spans_) {
+    if (other.get() != &span && other->is_version_shared &&
+        other->received_version.timestamp() == span.received_version.timestamp() &&
+        other->bounds.partition.lower == span.bounds.partition.lower) {
+      spans.push_back(other.get());
+    }
+  }
+  return spans;
+}
+
+void SpanReader::ClaimSharedVersion(Span& span) {
+  for (Span* other : ListSpansSharingVersion(span)) {
+    other->received_version.Clear();
+    other->is_version_shared = false;
+  }
+  // The version may be in other keys of the tablet, which a split would separate from the span.
+  if (std::exchange(span.is_version_shared, false) &&
+      span.bounds.primary_keys != span.tablet->bounds.primary_keys) {
+    span.received_version.Clear();
+  }
+}
+
+absl::Status SpanReader::CheckHistory(const ChangePage& page) {
   const auto& [call, result] = page;
   if (result.recovery_timestamp() > queue_.cursor_fields().start_timestamp()) {
     return absl::FailedPreconditionError(absl::StrCat(
@@ -349,7 +377,20 @@ absl::Status SpanReader::CheckHistory(const ChangePage& page) const {
         result.recovery_timestamp(),
         ", which may have lost changes; scan the table, and stream from the scan's timestamp"));
   }
-  if (!result.lacks_received_version()) return absl::OkStatus();
+  Span& span = *static_cast<Call&>(*call).span;
+  // Another span may have claimed the version since the request.
+  if (result.leadership_id() == 0 || span.received_version.timestamp() == 0) {
+    return absl::OkStatus();
+  }
+  if (!result.lacks_received_version()) {
+    ClaimSharedVersion(span);
+    return absl::OkStatus();
+  }
+  if (!ListSpansSharingVersion(span).empty()) {
+    span.received_version.Clear();
+    span.is_version_shared = false;
+    return absl::OkStatus();
+  }
   return MakeLostHistoryError(absl::StrCat("tablet ", call->tablet->id.value(),
                                            " no longer has its write of timestamp ",
                                            call->read.received_timestamp()));

@@ -69,8 +69,10 @@ class SpanReader {
     bool is_due = false;      // It is to be read, after `call` if it has one.
     bool needs_fence = false;
     bool had_rows = false;  // In this round.
-    // See ReadChangesRequest. `tablet` must have the version, unless its timestamp is 0.
+    // See ReadChangesRequest. `tablet` must have the version, unless its timestamp is 0. If it is
+    // shared, the tablet of any one span of the partition that shares it must.
     proto::ReceivedVersion received_version;
+    bool is_version_shared = false;
     uint64_t leadership_id = 0;
     Timestamp delete_timestamp = 0;  // Of the last deletes, until a leader has checked them.
     MonotonicTime next_delete_check_time;
@@ -90,7 +92,9 @@ class SpanReader {
   void EndCall(Span& span);
   void HandleChangedTablets(const proto::WatchTableResponse& response);
   void HandlePages(std::span<const ChangePage> pages, ColumnBatch rows);
-  absl::Status CheckHistory(const ChangePage& page) const;
+  std::vector<Span*> ListSpansSharingVersion(const Span& span) const;
+  void ClaimSharedVersion(Span& span);
+  absl::Status CheckHistory(const ChangePage& page);
   void RecordReceivedVersion(Span& span, const ChangePage& page, const ColumnBatch& rows,
                              size_t first_row_index);
   void HandleFailure(Span& span, const CallFailure& failure);

@@ -69,8 +69,16 @@ absl::Status CheckPresumedDrops(const TableDescription& table, const proto::Chan
   return absl::OkStatus();
 }
 
-// A range that has given a version is listed, or its drop is.
+// The last received drop is listed. A range that has given a version is listed, or its drop is.
 absl::Status CheckReceivedRanges(const TableDescription& table, const proto::ChangeCursor& cursor) {
+  const Timestamp drop_timestamp = cursor.drop_timestamp();
+  if (drop_timestamp > cursor.start_timestamp() &&
+      std::ranges::none_of(table.dropped_ranges, [&](const TableDescription::DroppedRange& drop) {
+        return drop.is_merged ? drop.timestamp >= drop_timestamp : drop.timestamp == drop_timestamp;
+      })) {
+    return MakeLostHistoryError(absl::StrCat(
+        "the catalog no longer has the drop of a range at timestamp ", drop_timestamp));
+  }
   for (const proto::ReceivedVersion& version : cursor.received_versions()) {
     const std::string key = schema::PartitionSchema::GetRange(version.partition_start(), "").lower;
     const auto has_key = [&](const schema::KeyRange& range) { return range.Contains(key); };

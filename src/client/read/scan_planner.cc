@@ -313,8 +313,11 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
     const std::span<const KeyRange> ranges = plan_.table->ranges;
     const schema::PartitionPruner pruner(*plan_.table->schema, plan_.table->partition_schema, {});
     std::vector<TabletRef> tablets;
-    for (const KeyRange& range :
-         ranges.last(std::min<size_t>(ranges.size(), schema::kAdditionRecordRangeCount))) {
+    const size_t first_index =
+        schema::FindFirstAdditionRecordRange(ranges.size(), [&](size_t index) {
+          return plan_.table->bucket_layout.GetBucketCount(ranges[index].lower);
+        });
+    for (const KeyRange& range : ranges.subspan(first_index)) {
       const OverlappingTablets listed = table_.ListOverlappingTablets(range, {}, pruner);
       if (listed.missing_partition_key) {
         fence_guard_.reset();

@@ -122,6 +122,17 @@ void ShrinkSuspendedOperation(Table& table) {
   }
 }
 
+// Suspensions do not nest. So a drop of expired ranges that an addition suspends in turn becomes a
+// part of the suspended operation, which seals the tablets again.
+void MergeDropIntoSuspendedOperation(Table& table) {
+  ShrinkSuspendedOperation(table);
+  table.operation = std::exchange(table.suspended_operation, std::nullopt);
+  if (table.operation->stage() == Operation::ALTERING) {
+    table.operation->set_stage(Operation::SEALING);
+  }
+  table.operation->set_attempt_number(table.operation->attempt_number() + 1);
+}
+
 }  // namespace
 
 bool Table::IsVisible() const {
@@ -144,7 +155,8 @@ uint32_t Table::GetReplicationFactor() const {
 }
 
 bool Table::IsOperationSuspendable() const {
-  if (!operation || suspended_operation || operation->is_drop()) return false;
+  if (!operation || operation->is_drop()) return false;
+  if (suspended_operation) return operation->stage() == Operation::SEALING;
   if (operation->stage() != Operation::CREATING) return operation->stage() != Operation::REMOVING;
   return std::ranges::none_of(operation->tablet_ids(), [&](uint64_t tablet_id) {
     return tablet_id == 0 || IsCreatingTablet(TabletId(tablet_id));
@@ -297,6 +309,7 @@ void Catalog::BeginOperation(const proto::CatalogCommand::BeginOperation& comman
   Table& table = entry->second;
   if (command.suspends_operation()) {
     if (!CanSuspendOperation(table, command)) return;
+    if (table.suspended_operation) MergeDropIntoSuspendedOperation(table);
     table.suspended_operation = std::exchange(table.operation, std::nullopt);
   } else if (table.operation) {
     if (command.is_drop() && table.info.version() == 0)

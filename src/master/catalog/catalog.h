@@ -166,6 +166,7 @@ class Catalog {
   TabletId next_tablet_id() const { return TabletId(next_tablet_id_); }
 
   const Table& GetTable(TableId table_id) const { return tables_.at(table_id); }
+  uint64_t ComputeNextVersion(const Table& table) const;  // It may still rise.
   const Table* FindVisibleTable(TableId table_id) const;
   const Table* FindVisibleTable(std::string_view name) const;
   const Table* FindUnfinishedTable(std::string_view name) const;  // One that is being created.
@@ -225,7 +226,6 @@ class Catalog {
   void ReportStandbyProgress(const proto::ReportStandbyProgressRequest& report);
   void AdvanceStandbyCounter(const proto::AdvanceStandbyCounterRequest& request);
   void SkipIds(const proto::CatalogCommand::SkipIds& command);
-  uint64_t ComputeNextVersion(const Table& table) const;
   void PublishTarget(Table& table, Timestamp timestamp, bool is_drop_provisional);
   void DropUnfinishedTable(Table& table, uint64_t request_id);
   void FinishOperation(TableId table_id);

@@ -38,8 +38,10 @@ bool AdditionRecorder::RunStep(const Table& table) {
   std::vector<TabletId> available_ids;
   bool has_blocking_tablet = false;
   const int range_count = table.info.ranges_size();
-  for (int index = std::max(range_count - schema::kAdditionRecordRangeCount, 0);
-       index < range_count; ++index) {
+  const size_t first_index = schema::FindFirstAdditionRecordRange(range_count, [&](size_t index) {
+    return table.info.ranges(static_cast<int>(index)).bucket_count();
+  });
+  for (auto index = static_cast<int>(first_index); index < range_count; ++index) {
     for (const TabletId tablet_id : table.children.ListTablets(table.GetRangeRoots(index))) {
       if (WouldTabletBlockChange(context_.catalog, context_.view, tablet_id)) {
         has_blocking_tablet = true;
@@ -57,7 +59,8 @@ bool AdditionRecorder::RunStep(const Table& table) {
 void AdditionRecorder::SendRecord(const Table& table, TabletId tablet_id) {
   proto::AlterTabletsRequest request;
   request.add_tablet_ids(tablet_id.value());
-  request.set_extended_version(table.info.version());
+  // It also covers the versions that a rollback of the catalog has lost.
+  request.set_extended_version(context_.catalog.ComputeNextVersion(table) - 1);
   request.set_timestamp(table.info.timestamp());
   context_.CallTabletServer<proto::AlterTabletsResponse>(
       context_.view.FindLiveLeader(tablet_id), proto::METHOD_ALTER_TABLETS, request,

@@ -9,8 +9,8 @@
 
 namespace nyala::master {
 
-// Any one tablet of the last schema::kAdditionRecordRangeCount ranges logs the record, and a client
-// asks all of them.
+// Any one tablet from schema::FindFirstAdditionRecordRange() on logs the record, and a client asks
+// all of them.
 class AdditionRecorder {
  public:
   // For the operation that `table` has now.

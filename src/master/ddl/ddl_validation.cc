@@ -326,7 +326,7 @@ OperationPlan PlanOperation(const DdlEnvironment& environment,
 
 OperationPlan PlanSuspendingAddition(const DdlEnvironment& environment, const Table& table,
                                      const Ranges& ranges) {
-  const Ranges& planned = table.operation->target().ranges();
+  const Ranges& planned = table.GetOldestOperation().target().ranges();
   proto::AlterTableRequest request;
   for (const proto::KeyRange& range : ranges) {
     const auto next = std::partition_point(

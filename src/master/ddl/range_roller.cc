@@ -39,23 +39,25 @@ bool ShouldSuspendOperation(const DdlEnvironment& environment, const Table& tabl
     case proto::TableOperation::CREATING:  // See OperationDriver::ReassignAlias().
       return table.operation->target().name() != table.info.name();
     case proto::TableOperation::SEALING:  // See RangeSealer.
-      return HasSilentServer(environment.view) ||
+      return (!table.suspended_operation && HasSilentServer(environment.view)) ||
              HasBlockingTablet(environment, table.ListDroppedTablets());
     default:
       return HasBlockingTablet(environment, table.ListKeptTablets());
   }
 }
 
-// No addition can suspend the drop in turn, and a RangeSealer may wait for a second. So the drop
-// needs future ranges that last longer, and an operation that may wait without a limit.
+// An addition waits for the drop unless a tablet blocks that, and a RangeSealer may wait for a
+// second. So the drop needs future ranges that last longer, and an operation that a tablet blocks.
 bool ShouldSuspendForExpiry(const DdlEnvironment& environment, const Table& table) {
   const proto::RollingRanges& policy = table.info.rolling_ranges();
   if (std::chrono::milliseconds(policy.interval_ms() * policy.ahead_count()) < kMinSuspensionLead ||
-      !ShouldSuspendOperation(environment, table)) {
+      table.suspended_operation || !ShouldSuspendOperation(environment, table)) {
     return false;
   }
-  return table.operation->stage() != proto::TableOperation::SEALING ||
-         HasBlockingTablet(environment, table.ListDroppedTablets());
+  const proto::TableOperation::Stage stage = table.operation->stage();
+  return stage == proto::TableOperation::ALTERING ||
+         (stage == proto::TableOperation::SEALING &&
+          HasBlockingTablet(environment, table.ListDroppedTablets()));
 }
 
 // The count that the range with `current_key`, or the one before it, has needed. It is 0 if the

@@ -129,7 +129,10 @@ class Reconciler {
     RecordUnknownTabletIds();
     NYALA_RETURN_IF_ERROR(SkipSchemaNumbers());
     for (proto::CatalogSnapshot::Table& table : *snapshot.mutable_tables()) {
-      if (!table.info().has_standby()) continue;
+      // A tablet that has not reported may have other columns, which a higher version would hide.
+      if (!table.info().has_standby() || incomplete_table_ids_.contains(table.info().table_id())) {
+        continue;
+      }
       SendSchemaAgain(table);
       RaiseSchemaVersions(snapshot.first_unused_schema_number(), *table.mutable_info(),
                           *table.mutable_operation()->mutable_target());
@@ -260,6 +263,7 @@ class Reconciler {
     }
     const size_t unavailable_count = CountTabletsWithoutMajority(ranges);
     if (unavailable_count > 0) {
+      incomplete_table_ids_.insert(table_id.value());
       AddFinding(info, absl::StrFormat("has %d tablets without a majority; rebuild them with "
                                        "'nyala cluster recover'",
                                        unavailable_count));
@@ -654,6 +658,7 @@ class Reconciler {
   }
 
   const Catalog& copy_;
+  std::set<uint64_t> incomplete_table_ids_;  // They have a tablet without a majority.
   const TabletInventory& inventory_;
   const Timestamp timestamp_;
   const uint64_t first_unused_number_;

@@ -35,6 +35,12 @@ class RollingOutageTest : public SimulatedClusterFixture {
     }
   }
 
+  void SetMastersBlocked(const TestClient& reader) {
+    for (const char* name : {"master0", "master1", "master2"}) {
+      world().network().SetLinkBlocked(reader.name(), name, true);
+    }
+  }
+
   void RestoreMajority() {
     for (const std::string& address : killed_addresses_) GetNode(address).Start();
     world().RunFor(15s);
@@ -137,6 +143,52 @@ TEST_F(RollingOutageTest, UnfinishedAlterationThatRaisesTheRetentionLosesNoRange
   RestoreMajority();
   EXPECT_THAT(alteration_.Await(world()), IsOk());
   EXPECT_EQ(client().ScanSorted().value(), Pairs{row});
+}
+
+TEST_F(RollingOutageTest, RangesAreAddedWhileAnExpiryBesideAnAlterationWaitsToo) {
+  TableDefinition definition = DefineHashTable(1);
+  definition.replication_factor = 1;
+  definition.columns[0].type.kind = TypeKind::kTimestamp;
+  definition.range_columns = {"id"};
+  definition.rolling_ranges = {kInterval, kRetention, /*ahead_count=*/2};
+  CreateTable(definition);
+  world().RunFor(kRetention + 2 * kInterval);
+  // The oldest range expires at the next multiple of the interval.
+  world().RunFor(kInterval + kInterval / 2 - world().now() % kInterval);
+  const std::vector<TabletLocation> tablets = client().ListTablets();
+  killed_addresses_ = {tablets.back().leader_address, tablets.front().leader_address};
+  ASSERT_NE(killed_addresses_[0], killed_addresses_[1]);
+  GetNode(killed_addresses_[0]).Crash(simulation::CrashKind::kKill);
+  StartAlteration({.columns = {.add_columns = {MakeColumn("count")}}});
+  world().RunFor(kInterval / 2 - 500ms);
+  GetNode(killed_addresses_[1]).Crash(simulation::CrashKind::kKill);
+  const Pair row = ExpectCurrentWriteAfterTheLead();
+  RestoreMajority();
+  EXPECT_THAT(alteration_.Await(world()), IsOk());
+  EXPECT_LE(CountRanges(), kMaxRangeCount);
+  EXPECT_EQ(client().ScanSorted().value(), Pairs{row});
+}
+
+TEST_F(RollingOutageTest, OlderRangesRecordAnAdditionIfTheLastOnesAreUnavailable) {
+  TableDefinition definition = DefineHashTable(1);
+  definition.replication_factor = 1;
+  definition.columns[0].type.kind = TypeKind::kTimestamp;
+  definition.range_columns = {"id"};
+  definition.rolling_ranges = {24h, {}, /*ahead_count=*/5};
+  CreateTable(definition);
+  TestClient& reader = OpenOtherClient();
+  const std::vector<TabletLocation> tablets = client().ListTablets();
+  for (const TabletLocation& tablet : std::span(tablets).last(4)) {
+    killed_addresses_.push_back(tablet.leader_address);
+    GetNode(tablet.leader_address).Crash(simulation::CrashKind::kKill);
+  }
+  world().RunFor(3s);
+  const int64_t lower = GetTrueTime() + 240h / 1us;
+  ASSERT_THAT(client().AlterTable({.add_ranges = {MakeRange(lower, lower + 1)}}), IsOk());
+  ASSERT_THAT(client().Write(Operation::kInsert, {{lower, 1}}), IsOk());
+  SetMastersBlocked(reader);
+  RestoreMajority();
+  EXPECT_THAT(reader.ScanSorted({.timeout = 10s}), HasError(absl::StatusCode::kUnavailable, ""));
 }
 
 TEST_F(RollingOutageTest, UnboundedScansNeedNoMaster) {

@@ -199,6 +199,26 @@ TEST_P(UndoneSplitTest, ReopenedTableLacksAnUndoneColumn) {
   EXPECT_EQ(stale_client.ScanSorted().value(), (Pairs{{1, 2}}));
 }
 
+TEST_P(UndoneSplitTest, ScanWithoutMastersMissesNoRangeThatWasAddedAfterTheRestore) {
+  TableDefinition definition = DefineHashTable(1);
+  definition.columns[0].type.kind = TypeKind::kTimestamp;
+  definition.range_columns = {"id"};
+  definition.rolling_ranges = {24h, {}, /*ahead_count=*/2};
+  CreateTable(definition);
+  const DiskImages images = SaveDisks();
+  TestClient& stale_client = OpenOtherClient({.scan_window_tablet_count = GetParam()});
+  ASSERT_THAT(stale_client.AlterTable({.hash_bucket_count = 2}), IsOk());
+  ASSERT_THAT(stale_client.OpenTable(), IsOk());
+  for (const char* name : {"master0", "master1", "master2"}) {
+    world().network().SetLinkBlocked(stale_client.name(), name, true);
+  }
+  RestoreDisks(images);
+  ASSERT_THAT(client().AlterTable({.add_ranges = {MakeRange(0, 100)}}), IsOk());
+  ASSERT_THAT(client().Write(Operation::kInsert, {{1, 1}}), IsOk());
+  EXPECT_THAT(stale_client.ScanSorted({.timeout = 10s}),
+              HasError(absl::StatusCode::kUnavailable, ""));
+}
+
 class RestoredStreamTest : public UndoneSplitTest {
  protected:
   absl::Status OpenStream(const std::string& cursor = "") {
@@ -270,6 +290,47 @@ TEST_P(RestoredStreamTest, FailsAfterAnUndoneRange) {
     ASSERT_THAT(client().Write(Operation::kUpsert, {{250, 7}}), IsOk());
   });
   ExpectLostHistory();
+}
+
+TEST_P(RestoredStreamTest, FailsAfterAnUndoneDrop) {
+  UndoStreamedChange(
+      [&] { ASSERT_THAT(client().AlterTable({.drop_ranges = {MakeRange(100, 200)}}), IsOk()); });
+  ExpectLostHistory();
+}
+
+TEST_P(RestoredStreamTest, CursorFailsAfterAnUndoneRowAndALaterSplit) {
+  UndoStreamedChange([&] { ASSERT_THAT(client().Write(Operation::kUpsert, {{3, 7}}), IsOk()); });
+  ASSERT_THAT(client().SplitTablets({2, 5}), IsOk());
+  ASSERT_THAT(OpenStream(cursor_), IsOk());
+  EXPECT_THAT(ReadStream(), HasError(absl::StatusCode::kFailedPrecondition, "has lost history"));
+}
+
+TEST_P(RestoredStreamTest, CursorContinuesAfterASplit) {
+  UndoStreamedChange([] {});
+  ASSERT_THAT(client().SplitTablets({2, 5, 50}), IsOk());
+  ASSERT_THAT(OpenStream(cursor_), IsOk());
+  EXPECT_THAT(ReadStream(), IsOk());
+}
+
+TEST_P(RestoredStreamTest, CursorOfChildrenContinuesInAClientThatKnowsOnlyTheParent) {
+  CreateTable(DefineHashTable(1));
+  TestClient& stale_client = OpenOtherClient();
+  ASSERT_THAT(client().SplitTablets({50}), IsOk());
+  ASSERT_THAT(OpenStream(), IsOk());
+  ASSERT_THAT(client().Write(Operation::kInsert, {{70, 1}}), IsOk());
+  const auto read_batch = [&](auto on_done) { source_->ReadBatch(60s, on_done); };
+  for (size_t row_count = 0; row_count == 0;) {
+    const ChangeBatch batch = client().Run<absl::StatusOr<ChangeBatch>>(read_batch).value();
+    row_count = batch.rows.row_count();
+    cursor_ = batch.cursor.Encode();
+  }
+  source_ = stale_client
+                .Run<absl::StatusOr<std::shared_ptr<ChangeSource>>>([&](auto on_done) {
+                  stale_client.core().OpenChangeStream(stale_client.table(), {.cursor = cursor_},
+                                                       on_done);
+                })
+                .value();
+  EXPECT_THAT(ReadStream(), IsOk());
 }
 
 TEST_P(RestoredStreamTest, ContinuesIfNoChangeWasUndone) {

@@ -102,6 +102,39 @@ class CatalogReconciliationTest : public ::testing::Test {
   Catalog& result_ = result_model_.catalog;
 };
 
+// A quarantined replica may have later columns, which the catalog adopts only from a higher
+// version.
+TEST_F(CatalogReconciliationTest, StandbyWithoutReportedTabletsKeepsItsSchemaVersion) {
+  proto::CreateTableRequest request = MakeCreateRequest("standby", 2);
+  request.mutable_standby()->set_source_table_id(1);
+  const TableId table_id = copy_.BeginOperation(request).value();
+  copy_.FinishOperation(table_id);
+  TabletInventory inventory;
+  for (const uint64_t server_id : {1, 2, 3}) {
+    inventory.lost_names.insert(std::to_string(server_id));
+    inventory.server_addresses[ServerId(server_id)] = std::to_string(server_id);
+    inventory.lost_server_ids.emplace(server_id);
+  }
+  proto::DescribeTabletsResponse response;  // Its replicas are quarantined.
+  response.set_server_id(4);
+  proto::QuarantinedDirectory& directory = *response.add_quarantined_directories();
+  directory.set_cluster_id(1);
+  for (const TabletId tablet_id : copy_.catalog.GetTable(table_id).tablet_ids) {
+    proto::QuarantinedReplica& replica = *directory.add_replicas();
+    replica.set_tablet_id(tablet_id.value());
+    *replica.mutable_configuration() = ToProto(copy_.GetConfiguration(tablet_id));
+  }
+  inventory.server_addresses[ServerId(4)] = "4";
+  ASSERT_EQ(inventory.AddResponse(response, ClusterId(1)), absl::OkStatus());
+  const auto reconciled =
+      ReconcileCatalog(copy_.catalog, inventory, kRecoveryTimestamp, /*first_unused_number=*/1000);
+  ASSERT_EQ(result_.RestoreSnapshot(reconciled.value().snapshot.SerializeAsString()),
+            absl::OkStatus());
+  EXPECT_TRUE(result_.GetTable(table_id).info.standby().is_damaged());
+  EXPECT_EQ(result_.GetTable(table_id).info.schema(),
+            copy_.catalog.GetTable(table_id).info.schema());
+}
+
 TEST_F(CatalogReconciliationTest, UncommittedPlacementsClaimNoTabletOfAnotherTable) {
   BeginRangeAddition();
   copy_.PlaceBatch(TableId(1));
