@@ -1,4 +1,6 @@
 // A running client knows a split, or other DDL, that a restore of all disks has undone.
+#include <gtest/gtest-spi.h>
+
 #include <map>
 #include <string>
 
@@ -219,6 +221,27 @@ TEST_P(UndoneSplitTest, ScanWithoutMastersMissesNoRangeThatWasAddedAfterTheResto
               HasError(absl::StatusCode::kUnavailable, ""));
 }
 
+// A known issue: only the leader master can show a rollback.
+TEST_P(UndoneSplitTest, ScanWithoutMastersMissesNoRangeOfAnUndoneDrop) {
+  TableDefinition definition = DefineHashTable(1);
+  definition.columns[0].type.kind = TypeKind::kTimestamp;
+  definition.range_columns = {"id"};
+  definition.rolling_ranges = {24h, {}, /*ahead_count=*/2};
+  CreateTable(definition);
+  ASSERT_THAT(client().AlterTable({.add_ranges = {MakeRange(0, 100)}}), IsOk());
+  ASSERT_THAT(client().Write(Operation::kInsert, {{1, 1}}), IsOk());
+  const DiskImages images = SaveDisks();
+  ASSERT_THAT(client().AlterTable({.drop_ranges = {MakeRange(0, 100)}}), IsOk());
+  TestClient& stale_client = OpenOtherClient({.scan_window_tablet_count = GetParam()});
+  for (const char* name : {"master0", "master1", "master2"}) {
+    world().network().SetLinkBlocked(stale_client.name(), name, true);
+  }
+  RestoreDisks(images);
+  const absl::StatusOr<Pairs> rows = stale_client.ScanSorted({.timeout = 10s});
+  const bool is_correct = !rows.ok() || rows->size() == 1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_correct), "is_correct");
+}
+
 class RestoredStreamTest : public UndoneSplitTest {
  protected:
   absl::Status OpenStream(const std::string& cursor = "") {
@@ -290,6 +313,20 @@ TEST_P(RestoredStreamTest, FailsAfterAnUndoneRange) {
     ASSERT_THAT(client().Write(Operation::kUpsert, {{250, 7}}), IsOk());
   });
   ExpectLostHistory();
+}
+
+// A known issue: the leader checks only the first keys of a batch of deletes.
+TEST_P(RestoredStreamTest, FailsAfterAnUndoneDeleteThatFollowsAbsentKeys) {
+  TableDefinition definition = DefineHashTable(1);
+  definition.version_column = "amount";
+  CreateTable(definition, {{9, 1}});
+  ASSERT_THAT(OpenStream(), IsOk());
+  const DiskImages images = SaveDisks();
+  ASSERT_THAT(client().Write(Operation::kDelete, MakePairs(0, 10, 2)), IsOk());
+  ASSERT_THAT(ReadStream(), IsOk());
+  RestoreDisks(images);
+  const bool has_failed = !ReadStream().ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_failed), "has_failed");
 }
 
 TEST_P(RestoredStreamTest, FailsAfterAnUndoneDrop) {
