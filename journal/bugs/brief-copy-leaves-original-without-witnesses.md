@@ -8,6 +8,9 @@ accepts it again. Nothing replaces it, and one more failure stops tablets that h
 **Cause.** A witness records the copy's boot, and then refuses the earlier one for good, since it cannot know whether the copy has served.
 The original treats such a refusal as no answer, and its peers, which have never seen the copy serve, keep accepting it.
 
+If the copy was confirmed, but one peer never heard of it, some tablets also stay under-replicated (`confirmed_copy_blocks_repair`; 6 of 40). Probably that
+peer leads them, and refuses to replace a voter that it reaches. That was only read.
+
 **Tried, and undone.** The original quarantined its data and joined as a new server, as its next start would.
 
 | Condition for that | Result |
