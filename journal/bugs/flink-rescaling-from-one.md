@@ -10,6 +10,9 @@ metadata, and omits the shuffle if that sink had none. The new graph's sink has 
 An independent model tester found that the first version took the sink of another statement on the same table for one of 0.5.0, so an unchanged statement set
 could not be restored. A sink with the suffix now decides (`statementSetThatWritesOneTableTwiceIsRestored`).
 
+The same tester found that an application with high availability failed its failover once the savepoint was deleted, because it runs `main()` again. An unreadable
+savepoint is now only logged (`graphIsBuiltWithoutItsSavepoint`). A wrong guess makes Flink refuse the restore, and loses nothing.
+
 **Rejected.** A fixed UID does not help, since the ID of the operator before the sink changes too.
 
 **Cost.** A job with parallelism 1 serializes its rows once more. One that descends from such a savepoint of 0.5.0 still cannot be rescaled.

@@ -8,6 +8,8 @@ import org.apache.flink.configuration.StateRecoveryOptions;
 import org.apache.flink.runtime.checkpoint.Checkpoints;
 import org.apache.flink.runtime.state.filesystem.AbstractFsCheckpointStorageAccess;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether the sink of an updating query shuffles an input with parallelism 1.
@@ -20,6 +22,7 @@ import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 final class SavepointLayout {
   static final String SHUFFLED_NAME_SUFFIX = " (shuffled)";
   private static final String COMMITTER_NAME_SUFFIX = ": Committer";
+  private static final Logger LOGGER = LoggerFactory.getLogger(SavepointLayout.class);
 
   private SavepointLayout() {}
 
@@ -47,12 +50,14 @@ final class SavepointLayout {
             && !serialNames.contains(name + SHUFFLED_NAME_SUFFIX + COMMITTER_NAME_SUFFIX);
       }
     } catch (IOException error) {
-      throw new IllegalStateException(
-          "the process that submits the job cannot read the savepoint "
-              + path.get()
-              + "; give it access, or set 'sink.shuffle-serial-input' to 'false' if the job was"
-              + " started with release 0.5.0 and parallelism 1, and otherwise to 'true'",
+      // After a failover, an application builds its graph again, but Flink runs the stored one. The
+      // savepoint may be deleted by then.
+      LOGGER.warn(
+          "Cannot read the savepoint {}. If Flink cannot map its state, and the job was started"
+              + " with release 0.5.0, set 'sink.shuffle-serial-input'='false'",
+          path.get(),
           error);
+      return false;
     }
   }
 

@@ -264,6 +264,21 @@ class RestoreTest extends SinkTestBase {
     }
   }
 
+  /** An application builds its graph again after a failover, when its savepoint may be gone. */
+  @Test
+  void graphIsBuiltWithoutItsSavepoint() {
+    settings.put("execution.state-recovery.path", directory.resolve("deleted").toString());
+    var job = StreamExecutionEnvironment.getExecutionEnvironment(Configuration.fromMap(settings));
+    job.setParallelism(1);
+    var environment = declareSink(job, name, "id INT PRIMARY KEY NOT ENFORCED, total INT", "");
+    createChangesView(job, environment, List.of(Row.of(1, 0)));
+    environment
+        .createStatementSet()
+        .addInsertSql("INSERT INTO sink SELECT * FROM changes")
+        .attachAsDataStream();
+    assertThat(job.getExecutionPlan()).contains(SavepointLayout.SHUFFLED_NAME_SUFFIX);
+  }
+
   /** The option gives the operators of release 0.5.0. */
   @Test
   void changelogCopyWithoutShuffleIsRestored() throws Exception {
