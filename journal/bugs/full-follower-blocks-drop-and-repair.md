@@ -60,8 +60,15 @@ checkpoint record without a state, so it needs no flush.
 | A copy without its extents, with the old files in a retained directory | Rejected on paper. It needs a flush on both sides, a drop would free nothing, and a forced recovery would prefer the empty replica. |
 | A flush, and then an ordinary checkpoint with the old state | My first plan. When another program fills the disk under load, the memtables exceed the reserve. |
 
-**A second skip** would discard the commands that the follower has logged since the first, of which it may hold the only second copy. It is refused
-unless the leader has seen a majority of other, intact voters acknowledge them.
+**Evidence.** A follower skips only if a majority of the other voters was seen intact with a committed entry beyond its log. None of those can have skipped
+since, so at most one of three replicas is outdated. Each replica remembers such a peer from acknowledgements and appends, across terms but not across a restart.
+
+My first rule asked for evidence only before a skip that discards logged commands, since every write then stays on two disks. An independent model tester showed
+that this is not enough. Two followers skipped in turn, and the leader's disk was lost: one had the state and the other the log, but neither could restore the other.
+I had seen that case, and wrongly taken it for a mere outage.
+
+**Splits.** A tablet that has logged a split asks for no skip. In one of 1,000 seeds, a follower had skipped the split, a second disk was wiped, and a child kept only one replica.
+Why no copy of the parent restored that follower was not established.
 
 **The reserve.** The follower used to log its backlog until three quarters of the reserve were gone, which left nothing for the writes in
 progress. It now estimates the whole backlog from each message, and logs none of one that would take more than half.
@@ -70,12 +77,12 @@ progress. It now estimates the whole backlog from each message, and logs none of
 `filled_disk_in_outage`. Beside crashes, partitions and damage, 200 seeds had 707 skips and no failure. The durability checker first failed 9 of 260 seeds, because it compared
 an outdated state with the group's applied index. On real servers under load, scans resumed 4 to 5 s after the kill, and no acknowledged row was missing after the repair.
 
-**Model.** `tests/model/backlog_skip.pml` was written after the code. With three voters, Spin finds every committed entry on two disks, and in every later leader's
-log or snapshot, for four entries in one term, three in two, and two in three (0.3 to 1.7 million states). Each of four weakened rules fails. Larger searches did not end within a minute.
-It has no witnesses, changes of members or rolled-back disks; only the simulator combines the skip with those.
+**Model.** `tests/model/backlog_skip.pml` was written after the code. With three voters, Spin finds every committed entry on two disks and in every later leader's
+log or snapshot, and at most one outdated replica: for four entries in one term, and two entries in three terms (8.4 million states, so the test has two terms). Three entries in two terms did not
+end within a minute. Each of four weakened rules fails, among them the first rule. The model has no witnesses, changes of members or rolled-back disks.
 
 **Cost.** The replica needs a whole copy later, instead of the log. It is reported as corrupt until then. Each received frame costs a lookup of its
 sender's disk flag.
 
-**Remaining.** Writes in progress that exceed the rest of the reserve, and a follower without a replica, still block the tablet. If two replicas have
-skipped at different times and the third is lost, their disks together have every write, but only an export joins them.
+**Remaining.** Writes in progress that exceed the rest of the reserve, a follower without a replica, and a restart of the leader since it last heard the third server, still block the tablet.
+A forced recovery does not use the entries that an outdated replica has logged after its skip.

@@ -9,7 +9,7 @@
 #define SLOT_COUNT (ENTRY_COUNT + 1)
 #define ENTRY_TERM(replica, slot) entry_terms[(replica) * SLOT_COUNT + (slot)]
 #define MATCH(leader, follower) match_indexes[(leader) * REPLICA_COUNT + (follower)]
-#define IS_SEEN_OUTDATED(leader, follower) outdated_flags[(leader) * REPLICA_COUNT + (follower)]
+#define INTACT_INDEX(replica, member) intact_indexes[(replica) * REPLICA_COUNT + (member)]
 #define LAST_TERM(replica) ENTRY_TERM(replica, last_index[replica])
 #define THIRD(first, second) (REPLICA_COUNT - (first) - (second))
 
@@ -22,7 +22,7 @@ byte commit_index[REPLICA_COUNT];
 byte state_index[REPLICA_COUNT]; /* The state machine has the commands up to it. */
 bool is_outdated[REPLICA_COUNT];
 byte match_indexes[REPLICA_COUNT * REPLICA_COUNT];
-bool outdated_flags[REPLICA_COUNT * REPLICA_COUNT]; /* From the last acknowledgement. */
+byte intact_indexes[REPLICA_COUNT * REPLICA_COUNT]; /* They outlast terms. */
 
 byte committed_terms[SLOT_COUNT]; /* Zero until the entry is committed. */
 
@@ -30,7 +30,7 @@ byte committed_terms[SLOT_COUNT]; /* Zero until the entry is committed. */
 byte request_recipient, request_term, request_index, request_entry_term, request_intact_index;
 
 hidden byte slot, peer, holder_count, copy_index, copy_term;
-hidden byte is_on_majority, is_committed_once, has_committed_entries;
+hidden byte has_intact_majority, is_on_majority, is_committed_once, has_committed_entries;
 
 /* An outdated replica applies nothing after its skip. */
 #define APPLIED_INDEX(replica) (is_outdated[replica] -> base_index[replica] : commit_index[replica])
@@ -41,8 +41,7 @@ inline adopt_term(replica, new_term) {
      term[replica] = new_term;
      is_leader[replica] = false;
      for (peer : 0 .. REPLICA_COUNT - 1) {
-       MATCH(replica, peer) = 0;
-       IS_SEEN_OUTDATED(replica, peer) = false
+       MATCH(replica, peer) = 0
      }
   :: else
   fi
@@ -55,6 +54,19 @@ inline raise_commit_index(replica, new_index) {
   fi;
   if
   :: !is_outdated[replica] -> state_index[replica] = commit_index[replica]
+  :: else
+  fi
+}
+
+/* HostedReplica::UpdateIntactPeer(). */
+inline observe_peer(replica, member, held_index) {
+  if
+  ::
+#ifndef WEAKENED_OUTDATED_COUNTS_AS_INTACT
+     !is_outdated[member] &&
+#endif
+     held_index <= commit_index[replica] && held_index > INTACT_INDEX(replica, member) ->
+     INTACT_INDEX(replica, member) = held_index
   :: else
   fi
 }
@@ -116,9 +128,6 @@ end:
        LEADS(self, other) && HAS_ENTRY(self, other, at) && MATCH(self, other) <= at;
        adopt_term(other, term[self]);
        MATCH(self, other) = at;
-#ifndef WEAKENED_OUTDATED_COUNTS_AS_INTACT
-       IS_SEEN_OUTDATED(self, other) = is_outdated[other];
-#endif
        if
        :: at > commit_index[self] && ENTRY_TERM(self, at) == term[self] ->
           for (slot : commit_index[self] + 1 .. at) {
@@ -130,12 +139,14 @@ end:
           raise_commit_index(self, at)
        :: else
        fi;
+       observe_peer(self, other, at);
        check_copies()
      }
   :: d_step { /* The follower learns of a commit. */
        LEADS(self, other) && HAS_ENTRY(self, other, at) && at <= commit_index[self];
        adopt_term(other, term[self]);
-       raise_commit_index(other, at)
+       raise_commit_index(other, at);
+       observe_peer(other, self, at)
      }
   od
 }
@@ -173,31 +184,32 @@ end:
        request_index = commit_index[self];
 #endif
        request_entry_term = ENTRY_TERM(self, request_index);
-       request_intact_index =
-           (IS_SEEN_OUTDATED(self, THIRD(self, other)) -> 0 : MATCH(self, THIRD(self, other)))
+       request_intact_index = INTACT_INDEX(self, THIRD(self, other))
      }
   :: d_step { /* BacklogSkipper::OnRequest(). */
        request_term != 0 && request_recipient == self && request_term == term[self] &&
-#ifndef WEAKENED_DISCARD_UNCHECKED
+#if defined(WEAKENED_FIRST_SKIP_UNCHECKED)
        (last_index[self] <= APPLIED_INDEX(self) || last_index[self] <= request_intact_index) &&
+#elif !defined(WEAKENED_DISCARD_UNCHECKED)
+       request_intact_index > last_index[self] &&
 #endif
        request_index > last_index[self];
        is_outdated[self] = true;
        install_position(self, request_index, request_entry_term);
-       check_copies()
+       check_copies();
+       has_intact_majority = is_outdated[0] + is_outdated[1] + is_outdated[2] <= 1;
+       assert(has_intact_majority)
      }
   :: d_step { /* A copy from `other`. */
-#ifndef WEAKENED_OUTDATED_SERVES_COPY
        !is_outdated[other] &&
-#endif
        !is_leader[self] && APPLIED_INDEX(other) >= APPLIED_INDEX(self) &&
        (is_outdated[self] || APPLIED_INDEX(other) > last_index[self]);
        adopt_term(self, term[other]);
        copy_index = APPLIED_INDEX(other);
        copy_term = ENTRY_TERM(other, copy_index);
        install_position(self, copy_index, copy_term);
-       is_outdated[self] = is_outdated[other];
-       state_index[self] = (is_outdated[other] -> state_index[other] : commit_index[self]);
+       is_outdated[self] = false;
+       state_index[self] = commit_index[self];
        check_copies()
      }
   od

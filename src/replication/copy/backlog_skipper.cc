@@ -14,12 +14,17 @@ constexpr Duration kCheckInterval = 1s;
 // A skip costs a copy later, which the restart of the third server is not worth.
 constexpr int kMinStallCheckCount = 4;
 
-// A skip keeps the applied commands, and discards the later ones that the follower has logged.
-bool WouldDiscardNeededCommand(const raft::Group& group, LogIndex intact_index) {
-  const LogIndex kept_index = std::max(group.applied_index(), intact_index);
-  if (kept_index >= group.log().last_index()) return false;
-  return std::ranges::count(group.log().GetEntriesFrom(kept_index + 1), raft::EntryType::kCommand,
-                            &raft::Entry::type) > 0;
+// With three voters, the leader and one peer are a majority. That peer may have led an earlier
+// term.
+LogIndex GetIntactIndex(const HostedReplica& leader,
+                        const raft::Group::BlockingFollower& follower) {
+  const raft::Configuration& configuration = leader.group().GetActiveConfiguration();
+  const HostedReplica::IntactPeer& peer = leader.intact_peer();
+  const bool is_majority = peer.id != follower.id && configuration.HasQuorum([&](size_t index) {
+    const raft::ReplicaId& id = configuration.members[index].id;
+    return id == peer.id || id == leader.group().self();
+  });
+  return std::max(follower.intact_index, is_majority ? peer.index : 0);
 }
 
 }  // namespace
@@ -45,6 +50,8 @@ void BacklogSkipper::CheckLeaders() {
   for (const auto& [tablet_id, replica] : replicas_.replicas()) {
     // The follower may be the only one that could restore a corrupt leader.
     if (!replica->group().is_leader() || replica->is_corrupt()) continue;
+    // It creates its replicas of a split's children only by applying that split.
+    if (!replica->GetStateMachine().AllowsMembershipChanges()) continue;
     const auto follower = replica->group().FindBlockingFollower();
     if (!follower) continue;
     Stall& stall = stalls_[tablet_id] = {follower->id.server_id, follower->match_index};
@@ -67,7 +74,7 @@ void BacklogSkipper::SendRequest(const HostedReplica& leader,
   request.set_recipient_added_index(follower.id.added_index);
   request.set_term(group.term().value());
   *request.mutable_position() = ToProto(group.GetAppliedPosition());
-  request.set_intact_index(follower.intact_index);
+  request.set_intact_index(GetIntactIndex(leader, follower));
   for (const raft::Member& member : group.applied_configuration().members) {
     *request.add_addresses() = dependencies_.server_state.EncodeAddress(member.id.server_id);
   }
@@ -87,9 +94,12 @@ void BacklogSkipper::OnRequest(ServerId sender_id, const proto::SkipBacklogReque
   const bool is_from_leader = group.self().added_index == request.recipient_added_index() &&
                               group.term() == Term(request.term()) &&
                               group.leader_id() == sender_id;
-  if (!is_from_leader || position->index <= group.log().last_index() ||
-      !position->configuration.Contains(group.self()) ||
-      WouldDiscardNeededCommand(group, request.intact_index())) {
+  // A majority of others was intact with more than this log. None of those can have skipped since,
+  // which would need this replica to be ahead of it. They also have the commands that are
+  // discarded.
+  const bool has_intact_majority = request.intact_index() > group.log().last_index();
+  if (!is_from_leader || !has_intact_majority || position->index <= group.log().last_index() ||
+      !position->configuration.Contains(group.self())) {
     return;
   }
   environment.runtime.metrics.CountEvent("backlogs_skipped_total");

@@ -153,6 +153,22 @@ void HostedReplica::ReceiveMessage(const raft::ReplicaId& sender, Term term,
                                      term == group_.term() &&
                                      sender.server_id == group_.leader_id();
   (is_plain_confirmation ? group_ : GetGroupForInput()).Receive(sender, term, message);
+  if (term == group_.term() && sender != group_.self()) UpdateIntactPeer(sender, message);
+}
+
+// An outdated replica avoids leadership, and proposes no command.
+void HostedReplica::UpdateIntactPeer(const raft::ReplicaId& sender, const raft::Message& message) {
+  LogIndex index = 0;
+  if (const auto* ack = std::get_if<raft::AppendAck>(&message)) {
+    if (group_.is_leader() && !ack->avoids_leadership) index = ack->match_index;
+  } else if (const auto* request = std::get_if<raft::AppendRequest>(&message);
+             request != nullptr && !request->entries.empty() &&
+             request->entries.back().type == raft::EntryType::kCommand &&
+             request->entries.back().term == group_.term()) {
+    index = request->commit_index;
+  }
+  index = std::min(index, group_.commit_index());
+  if (index > intact_peer_.index) intact_peer_ = {sender, index};
 }
 
 // A probe beyond the log is dropped too, since its rejection would make the leader send the dropped

@@ -81,6 +81,13 @@ class HostedReplica final : public Replica, private raft::Environment {
   // The state machine is at `position`, and first gets the committed `entries` after that.
   void MarkOutdated(raft::SnapshotPosition position, std::span<const raft::Entry> entries = {});
 
+  // The member that was last seen to be intact with a committed `index`, since this server's start.
+  struct IntactPeer {
+    raft::ReplicaId id;
+    LogIndex index = 0;
+  };
+  const IntactPeer& intact_peer() const { return intact_peer_; }
+
   // Called when a reason for raft::Group::SetAvoidsLeadership() has changed.
   void UpdateLeadershipAvoidance();
   // Also tells the leader, which would not learn of the change while it is idle.
@@ -181,6 +188,7 @@ class HostedReplica final : public Replica, private raft::Environment {
   void FailWaiters();
   bool AdmitDuringApplyPause(const raft::ReplicaId& sender, Term term,
                              const raft::Message& message);
+  void UpdateIntactPeer(const raft::ReplicaId& sender, const raft::Message& message);
   void EndApplyPause();
   bool IsApplyDeferred() const;
   void ApplyCommittedEntries();
@@ -242,6 +250,7 @@ class HostedReplica final : public Replica, private raft::Environment {
   bool has_stalled_as_leader_ = false;
   bool is_configuration_unsynced_ = false;
   bool is_apply_paused_ = false;
+  IntactPeer intact_peer_;
   std::unique_ptr<OutdatedState> outdated_state_;
   std::unique_ptr<StateMachine> state_machine_;  // Last, since its destructor may use the replica.
 };

@@ -45,7 +45,7 @@ TEST(StallTest, SlowDiskExceedsTheWriteLatencyLimit) {
 TEST(FullFollowerTest, SkippedBacklogsKeepEveryPromise) {
   const SimulationOptions options{.fault_names = std::set<std::string>{"filled_disk_in_outage"}};
   int skipping_seed_count = 0;
-  for (uint64_t seed = 1; seed <= 20 && skipping_seed_count < 3; ++seed) {
+  for (uint64_t seed = 1; seed <= 60 && skipping_seed_count < 3; ++seed) {
     SimulationResult result = SimulateCluster(seed, options);
     ASSERT_EQ(result.status, absl::OkStatus()) << "seed " << seed;
     if (result.counters["backlogs_skipped_total"] > 0) ++skipping_seed_count;

@@ -55,16 +55,6 @@ class FullFollowerTest : public SimulatedClusterFixture {
     world().RunFor(1s);
   }
 
-  // Returns once the remaining two servers have a ready leader.
-  void KillAndWaitForSkip(const std::string& address) {
-    const int64_t skip_count = GetMetric(full_, "backlogs_skipped_total");
-    GetNode(address).Crash(CrashKind::kKill);
-    // An election gives the leader an entry to commit, whichever server has been killed.
-    RestartServer(address == leader_ ? follower_ : leader_, CrashKind::kKill);
-    world().RunFor(15s);
-    ASSERT_EQ(GetMetric(full_, "backlogs_skipped_total"), skip_count + 1);
-  }
-
   // Leaves a write that only the leader has logged.
   void KillFollowerDuringWrite() {
     GetNode(follower_).Pause();
@@ -119,14 +109,16 @@ class FullFollowerTest : public SimulatedClusterFixture {
 
 TEST_F(FullFollowerTest, ScansAndDropsContinueAfterTheLossOfTheLeader) {
   FillDiskAndWriteBacklog();
-  KillAndWaitForSkip(leader_);
+  GetNode(leader_).Crash(CrashKind::kKill);
   ExpectAllRows();
+  EXPECT_EQ(GetMetric(full_, "backlogs_skipped_total"), 1);
   EXPECT_THAT(client().DropTable(), IsOk());
 }
 
 TEST_F(FullFollowerTest, OutdatedStateServesNoScanAndIsReplacedByACopy) {
   FillDiskAndWriteBacklog();
-  KillAndWaitForSkip(follower_);
+  KillFollowerDuringWrite();
+  ASSERT_EQ(GetMetric(full_, "backlogs_skipped_total"), 1);
   for (const bool is_restarted : {false, true}) {
     if (is_restarted) RestartServer(full_, CrashKind::kPowerLoss);
     world().RunFor(5s);
@@ -152,10 +144,22 @@ TEST_F(FullFollowerTest, CopyThatAwaitedItsFlushDuringTheSkipGetsNoState) {
   receiver.Call<proto::BeginCopyResponse>({.address = full_, .timeout = 60s},
                                           proto::METHOD_BEGIN_COPY, request, {},
                                           reply.MakeCallback());
-  KillAndWaitForSkip(follower_);
+  KillFollowerDuringWrite();
+  ASSERT_EQ(GetMetric(full_, "backlogs_skipped_total"), 1);
   ASSERT_FALSE(reply.is_ready());
   node.SetFlushesHanging(false);
   EXPECT_EQ(reply.Await(world()).value().message.checkpoints_size(), 0);
+}
+
+// After its restart, the leader cannot tell whether the third replica has skipped entries too.
+TEST_F(FullFollowerTest, SkipNeedsEvidenceThatTheThirdReplicaIsIntact) {
+  FillDiskAndWriteBacklog();
+  GetNode(follower_).Crash(CrashKind::kKill);
+  RestartServer(leader_, CrashKind::kKill);
+  world().RunFor(20s);
+  EXPECT_EQ(GetMetric(full_, "backlogs_skipped_total"), 0);
+  GetNode(follower_).Start();
+  ExpectAllRows();
 }
 
 TEST_F(FullFollowerTest, ShortOutageCausesNoSkip) {
@@ -221,7 +225,8 @@ class OutdatedSurvivorTest : public FullFollowerTest,
 TEST_P(OutdatedSurvivorTest, ForcedRecoveryGetsItsOldRows) {
   const auto [is_restarted, is_quarantined] = GetParam();
   FillDiskAndWriteBacklog();
-  KillAndWaitForSkip(follower_);
+  KillFollowerDuringWrite();
+  ASSERT_EQ(GetMetric(full_, "backlogs_skipped_total"), 1);
   GetNode(leader_).Crash(CrashKind::kKill);
   FreeDisk();
   std::vector<std::string> lost_addresses = {leader_, follower_};
