@@ -192,11 +192,14 @@ void ChangeApplier::Advance() {
 }
 
 // The resolved timestamp needs every tablet, and the masters if the ranges have gaps. Rows do not.
+// A stream that has yet to reach its target may just be slow, and must not get a later one.
 void ChangeApplier::ReleaseRowsOfStalledRound() {
+  if (!has_round_ended_ && !is_stalled_) return;
   if (held_slices_.empty() || !ListReplacedRanges().empty()) return;
   const MonotonicTime stall_time =
       resolution_time_ + std::max(kMinStallDuration, kStallIntervalCount * resolution_interval_);
   if (source_.runtime.clock.GetMonotonicTime() >= stall_time) {
+    is_stalled_ = true;
     RaiseTarget(max_held_timestamp_);
   } else if (!stall_timer_.is_pending()) {
     stall_timer_.Start(stall_time, [this] { Advance(); });
@@ -319,6 +322,7 @@ void ChangeApplier::AcceptRows(ChangeBatch batch) {
     const MonotonicTime now = source_.runtime.clock.GetMonotonicTime();
     resolution_interval_ = now - std::exchange(resolution_time_, now);
     stall_timer_.Cancel();
+    is_stalled_ = false;
   }
   resolved_timestamp_ = resolved_timestamp;
   cursor_ = batch.cursor;

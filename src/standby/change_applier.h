@@ -103,6 +103,7 @@ class ChangeApplier {
   Timestamp resolved_timestamp_ = 0;
   MonotonicTime resolution_time_;   // When that last rose.
   Duration resolution_interval_{};  // Since the rise before.
+  bool is_stalled_ = false;         // The target has followed the changes since that rise.
   Timer stall_timer_{source_.runtime.executor};
   bool has_round_ended_ = false;
   bool has_horizon_ = false;  // For the rest of the round, the stream stops at the target.
