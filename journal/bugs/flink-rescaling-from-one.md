@@ -13,6 +13,9 @@ could not be restored. A sink with the suffix now decides (`statementSetThatWrit
 The same tester found that an application with high availability failed its failover once the savepoint was deleted, because it runs `main()` again. An unreadable
 savepoint is now only logged (`graphIsBuiltWithoutItsSavepoint`). A wrong guess makes Flink refuse the restore, and loses nothing.
 
+**Still open.** A job that was submitted with a higher parallelism, and that the adaptive scheduler scaled to 1, has no suffix. Its restore with parallelism 1 is
+refused unless `sink.shuffle-serial-input` is true.
+
 **Rejected.** A fixed UID does not help, since the ID of the operator before the sink changes too.
 
 **Cost.** A job with parallelism 1 serializes its rows once more. One that descends from such a savepoint of 0.5.0 still cannot be rescaled.

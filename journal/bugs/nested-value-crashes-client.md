@@ -14,6 +14,9 @@ not to recurse are exempt, so a new function of DuckDB is isolated too. No other
 | A larger stack | A cell of 32 MiB has 16 million levels, and DuckDB starts its own threads |
 | Refusing `VARIANT` | Misses `json_contains`, and breaks working statements |
 
+An independent model tester found that the worker did not start if the program had added this package to `sys.path`. It now inherits that list
+(`test_worker_finds_the_modules_of_its_parent`).
+
 **Cost.** The first such statement of a client takes about 1 s longer, and its worker keeps 100 MiB until the client is closed. An unknown crash of
 DuckDB in another statement still ends the caller.
 

@@ -1,6 +1,7 @@
 """A SQL statement changes nothing, opens no file, and cannot end the statement of another user."""
 
 import contextlib
+import importlib
 import os
 import shutil
 import signal
@@ -336,3 +337,11 @@ def test_longest_unread_result_is_evicted_at_worker_limit(small_pool, monkeypatc
     with pytest.raises(nyala.Unavailable, match="limit of 2 statements"):
         small_pool.open_result(LONG_QUERY)
     assert row_count + sum(map(len, first_batches)) == sum(map(len, third_batches)) == 3_000_000
+
+
+def test_worker_finds_the_modules_of_its_parent(shared_cluster, tmp_path, monkeypatch):
+    (tmp_path / "added_module.py").write_text("def get_name(client):\n    return __name__\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    get_name = importlib.import_module("added_module").get_name
+    pool = worker_pool.WorkerPool(shared_cluster.masters, "")
+    assert pool.call_function(get_name) == "added_module"

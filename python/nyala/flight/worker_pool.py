@@ -59,6 +59,8 @@ class Worker:
             ]
             self._process = subprocess.Popen(
                 [sys.executable, "-P", "-c", WORKER_PROGRAM, *arguments],
+                # The program may have extended sys.path to find this package.
+                env=os.environ | {"PYTHONPATH": os.pathsep.join(map(str, sys.path))},
                 stdin=subprocess.PIPE,
                 stdout=subprocess.DEVNULL,
                 pass_fds=[worker_end.fileno()],
