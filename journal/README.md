@@ -21,6 +21,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Size tiers, a garbage estimate, and history that is never merged with live rows](decisions/compaction-policy.md)
 - [Concurrent CI](decisions/concurrent-ci.md)
 - [Conditional writes and atomic groups](decisions/conditional-writes.md)
+- [A refused task passes the shared fence with the time of its confirmation](decisions/confirmed-attempts.md)
 - [The cost of the correctness fixes](decisions/cost-of-correctness-fixes.md)
 - [DDL that cannot take the cluster down](decisions/ddl-limits.md)
 - [The stages of a DDL operation](decisions/ddl-stages.md)
@@ -145,11 +146,14 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 
 - [An interrupted planned promotion stopped its standby for good](bugs/abandoned-promotion-stops-standby.md)
 - [A replica with an unreadable checkpoint did not vote](bugs/absent-replica-does-not-vote.md)
+- [Added columns took merges and scans past the memory limit](bugs/added-columns-exceed-memory-limit.md)
+- [The masters admitted more schemas than the servers could hold](bugs/admitted-schemas-exceed-memory-limit.md)
 - [A refusal's advice removed the only replica of rebuilt tablets](bugs/advice-loses-rebuilt-tablets.md)
 - [An alteration expired a snapshot within `history_retention`](bugs/alteration-expires-valid-snapshot.md)
 - [An alteration skipped a tablet that a repeated recovery then rebuilt](bugs/alteration-skips-recoverable-tablet.md)
 - [An alteration skipped a tablet with one voter and one learner](bugs/alteration-skips-tablet-with-learner.md)
 - [A retention of `3M` was three minutes, and one of 99,999 days was 36,500](bugs/ambiguous-and-shortened-retentions.md)
+- [The audit log omitted two actions, and a certificate's name emptied the activity report](bugs/audit-log-and-certificate-names.md)
 - [The audit log omitted refused roles and accepted repetitions](bugs/audit-log-omits-requests.md)
 - [The audit](bugs/audit.md)
 - [Backticks bypassed the read-only SQL's list of functions](bugs/backticks-bypass-function-list.md)
@@ -164,19 +168,24 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Backups failed again and again in plain use](bugs/backups-that-keep-failing.md)
 - [The benchmark failed a correct run](bugs/benchmark-fails-a-correct-run.md)
 - [A stalled log collector turned the loss of one server into an outage](bugs/blocked-stderr-stops-failover.md)
+- [A copy of a disk that ran for seconds leaves the original without witnesses (open)](bugs/brief-copy-leaves-original-without-witnesses.md)
 - [Brief read errors marked every replica as corrupt for good](bugs/brief-read-errors-stop-repair.md)
 - [A read with a short timeout reported `DataLoss` although two replicas were intact](bugs/brief-read-reports-data-loss.md)
 - [The values of the lowest bucket were not grouped](bugs/bucket-near-minimum.md)
 - [Concurrent bulk inserts deposed their leader](bugs/bulk-inserts-depose-leader.md)
 - [A comma in the first quoted name counted as padding](bugs/byte-order-mark-strips-cell-spaces.md)
 - [A C or Java condition was read in the units of a dropped column](bugs/c-scan-stale-condition.md)
+- [An interrupted catch-up started again at the same timestamp](bugs/catch-up-starts-again.md)
 - [`cluster recover` never succeeded after repeated recoveries of the masters](bugs/chained-master-recoveries-outrun-the-clock.md)
 - [A scan of changes gave deletes without their versions](bugs/change-scan-lacks-version.md)
 - [`nyala table changes` spelled a dropped range's bounds unlike its rows](bugs/changes-command-misspells-dropped-range.md)
 - [`cluster check` passed although two masters were full](bugs/check-misses-full-masters.md)
+- [The cluster check never passed in a large cluster](bugs/check-never-passes-with-slow-machines.md)
 - [`cluster check` reported a refused certificate or role as a fault of the cluster](bugs/check-reports-refusal-as-outage.md)
 - [A pinned, damaged log was checkpointed without end](bugs/checkpoints-without-end.md)
+- [A running client's scans lacked a range whose drop a restore had undone](bugs/client-keeps-undone-version.md)
 - [A running client never found the masters that had replaced its own](bugs/client-misses-replaced-masters.md)
+- [A client that had opened a standby kept reading it after its damage](bugs/client-reads-damaged-standby.md)
 - [A clock that was wrong for 5 s dropped every rolling range](bugs/clock-jump-drops-ranges.md)
 - [Closing a client left a scan's read blocked forever](bugs/close-hangs-scan-read.md)
 - [The cluster check reported a leadership transfer as an outage](bugs/cluster-check-reports-a-leadership-transfer-as-an-outage.md)
@@ -187,9 +196,11 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [An earlier Flink or Spark job superseded a later one with its writer name](bugs/connector-jobs-change-their-order.md)
 - [A replay revived a deleted row in a mirror or a copy](bugs/copies-lose-delete-versions.md)
 - [A copy that was larger than the free space was repeated without end](bugs/copy-larger-than-free-space.md)
+- [A copy took an outdated state for a current one](bugs/copy-of-an-outdated-state.md)
 - [A copy of a cluster took over its original](bugs/copy-takes-over-its-original.md)
 - [Recoveries from a copy without a timestamp overflowed the schema numbers](bugs/copy-without-timestamp-overflows-schema-numbers.md)
 - [`cluster recover` did not say that its survivor was corrupt](bugs/corrupt-survivor-is-not-reported.md)
+- [A costly query kept the workers after its timeout](bugs/costly-query-blocks-scans.md)
 - [`--create` stored dates that match `--date-format` as text](bugs/create-ignores-date-format.md)
 - [An export's escaped header could not be imported](bugs/csv-export-header-escaped.md)
 - [A CSV directory was refused if it supplied a key column](bugs/csv-partition-key-refused.md)
@@ -202,9 +213,11 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A forced recovery deleted damaged survivors that had the missing rows](bugs/damaged-survivors-are-deleted.md)
 - [A data row was taken for the header](bugs/data-row-taken-as-header.md)
 - [A time in `--date-format` was stored as midnight](bugs/date-format-drops-time.md)
+- [Other DDL stopped rolling ranges, their expiry, and splits](bugs/ddl-starves-rolling-ranges.md)
 - [One import read `2.500` as 2500 in one file and as 2.5 in the next](bugs/decimal-separator-differs-by-file.md)
 - [`cluster recover` failed on a survivor that deferred applying](bugs/deferred-apply-aborts-recovery.md)
 - [Deleted rows kept their space on a quiet server](bugs/deleted-rows-keep-space.md)
+- [Tablet servers lacked the description that an idle client needed without masters](bugs/descriptions-need-masters.md)
 - [A client with a round trip above 200 ms could never connect](bugs/distant-client-cannot-connect.md)
 - [Servers with a round trip of 800 ms elected no leader](bugs/distant-servers-elect-no-leader.md)
 - [Documented forms were refused, or not pushed down](bugs/documented-filters-refused.md)
@@ -215,6 +228,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A drain succeeded for a server whose omitted replicas were unknown](bugs/drain-overlooks-unreported-replicas.md)
 - [A drain reported success while the server held replicas](bugs/drain-succeeds-after-address-change.md)
 - [Retired servers stopped the expiry of ranges](bugs/drained-servers-stop-range-expiry.md)
+- [A user's handle of a dropped table gave `PermissionDenied`](bugs/dropped-table-refuses-its-user.md)
 - [A master of 0.5.0 acknowledged a change of `auto_split`, and ignored it](bugs/earlier-master-ignored-auto-split.md)
 - [Elections stalled while one server was cut off and another was slow](bugs/elections-stalled-in-partial-partition.md)
 - [Stored text reached the terminal through error messages](bugs/error-prints-terminal-escapes.md)
@@ -224,6 +238,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [An export reported a complete file although the newest log file was missing](bugs/export-ignores-missing-log-file.md)
 - [A server whose flushes failed blocked its tablets](bugs/failing-flush-blocks-writes.md)
 - [Seven failing seeds of the simulator](bugs/failing-simulator-seeds.md)
+- [Two clients' decisions about the feature level](bugs/feature-level-decided-too-early-or-late.md)
 - [The fifth audit](bugs/fifth-audit.md)
 - [The files of one import disagreed silently](bugs/files-disagree-silently.md)
 - [The final seeds and bug scripts of 0.5.0](bugs/final-checks-0-5.md)
@@ -241,14 +256,19 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [The replay of a Flink DataStream program left the rows of its failed attempt](bugs/flink-datastream-replay-leaves-rows.md)
 - [The Flink sink took the updates of a deduplication for retractions](bugs/flink-deduplication-is-retracted.md)
 - [The Flink SQL sink applied an update as a delete and an insert](bugs/flink-filtered-update-deletes-row.md)
+- [A bounded Flink job that restarted during its final write left rows of both attempts](bugs/flink-final-write-is-repeated.md)
 - [With `ignore-update-before`, the updates of a Flink join erased omitted columns](bugs/flink-ignore-update-before-erases-columns.md)
 - [A Flink join of two aggregates left rows that were not in its result](bugs/flink-join-condition-leaves-stale-rows.md)
 - [A left join loses its left row](bugs/flink-left-join-loses-left-row.md)
+- [A Flink job that was restored from an older savepoint kept its later rows](bugs/flink-older-savepoint-leaves-rows.md)
 - [A parallel Flink join deleted the rows of a table with a version column](bugs/flink-parallel-join-loses-rows.md)
+- [A paused job manager let its subtask overwrite the rows of its successor](bugs/flink-paused-job-master-confirms.md)
 - [The replay of an insert-only Flink query left the failed attempt's rows](bugs/flink-replay-counts-events-twice.md)
 - [A Flink replay leaves rows that the query has retracted](bugs/flink-replay-leaves-stale-rows.md)
+- [A Flink sink could not be rescaled from or to parallelism 1](bugs/flink-rescaling-from-one.md)
 - [A Flink restore found the columns of its stored changes by name](bugs/flink-restore-finds-columns-by-name.md)
 - [The Flink sink deleted a row whose update was still to come](bugs/flink-retraction-released-early.md)
+- [An insert-only Flink query left older values of its keys](bugs/flink-sink-reorders-inserts.md)
 - [A skipped row cancelled the delete before it](bugs/flink-skipped-row-cancels-delete.md)
 - [With `sink.skip-rejected-rows`, the Flink sink retained every update of a key](bugs/flink-skipping-sink-retains-updates.md)
 - [Rows that a tablet refused were reported as invalid values](bugs/flink-skips-valid-rows.md)
@@ -268,7 +288,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Masters that resumed after `master recover` deleted live replicas](bugs/former-masters-outlive-a-recovery.md)
 - [The fourth audit](bugs/fourth-audit.md)
 - [A join without disk space advised to stop the intact survivor](bugs/full-disk-refusal-names-intact-survivor.md)
-- [Open: a full follower and a dead server stop scans, drops and repair](bugs/full-follower-blocks-drop-and-repair.md)
+- [A full follower and a dead server stopped scans, drops and repair](bugs/full-follower-blocks-drop-and-repair.md)
 - [Three losses in the redesigned recoveries](bugs/gaps-in-the-redesigned-recoveries.md)
 - [Overwritten rows filled the disks for good](bugs/garbage-keeps-disk-full.md)
 - [A garbled sector in progress destroyed earlier writes](bugs/garbled-sector-loses-write.md)
@@ -276,6 +296,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Log damage that cost no record, or few, stopped or quarantined a server](bugs/harmless-log-damage-stops-server.md)
 - [The check passed, and the next failure stopped tablets](bugs/healthy-verdict-before-an-outage.md)
 - [The reproduction `host_addresses` hung at its last step](bugs/host-addresses-script-hangs.md)
+- [A server whose flushes hung kept its leaderships](bugs/hung-flush-keeps-leaderships.md)
 - [Without a leader master, an idle client could not use an altered table](bugs/idle-client-fails-in-master-outage.md)
 - [Without masters, an idle client lost the keys of a tablet that had split](bugs/idle-client-missed-splits.md)
 - [Invalid UTF-8 in an ignored Parquet column gave a traceback](bugs/ignored-parquet-column-not-utf8.md)
@@ -286,6 +307,8 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [An import omitted tombstones, or the definition, without saying so](bugs/import-omits-tombstones.md)
 - [`--create` took version numbers for dates](bugs/import-reads-versions-as-dates.md)
 - [The import's checks refused ordinary files, or made numbers text](bugs/import-refuses-ordinary-files.md)
+- [An import rounded exact decimals of 16 digits](bugs/import-rounds-decimals-of-16-digits.md)
+- [An import still took data for a header, and headers and totals for data](bugs/import-stores-headers-and-totals-as-data.md)
 - [Incremental backups after lost writes were wrong](bugs/incremental-backup-after-forced-recovery.md)
 - [INT96 beside a categorical column was refused](bugs/int96-with-categorical-refused.md)
 - [Blocks that failed most reads prevented a forced recovery](bugs/intermittent-blocks-refuse-recovery.md)
@@ -296,6 +319,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A closed Java client kept its thread and file descriptors](bugs/java-closed-clients-abort-jvm.md)
 - [`Condition.in` did not follow SQL's logic](bugs/java-negated-in-condition.md)
 - [Java and C could not tell that an unknown outcome was final](bugs/java-retry-never-ends.md)
+- [Java's retry of a write did not report its ignored rows](bugs/java-retry-omits-ignored-rows.md)
 - [The Java client replaced surrogates and truncated times](bugs/java-values-changed-silently.md)
 - [A blocking write of a shared Java table outlasted its timeout](bugs/java-write-exceeds-timeout.md)
 - [JDBC shifts timestamps in a JVM outside UTC](bugs/jdbc-timestamps-shift-outside-utc.md)
@@ -314,7 +338,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A lagging intact replica restores no damaged one](bugs/lagging-intact-replica-restores-nothing.md)
 - [A catalog above 256 MiB could not be listed or copied](bugs/large-catalog.md)
 - [A merge wrote a large default once per row](bugs/large-default-fills-disk.md)
-- [Open: one large row exceeds a small memory limit](bugs/large-row-exceeds-memory-limit.md)
+- [One large row exceeded a small memory limit](bugs/large-row-exceeds-memory-limit.md)
 - [A stale client's batch was rejected for its size after columns were added](bugs/large-write-after-added-columns.md)
 - [`3.750` depended on its block](bugs/last-row-thousands-separator.md)
 - [A late refusal did not say that rows were stored](bugs/late-refusal-leaves-partial-import.md)
@@ -340,12 +364,19 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A leader master was demoted by a report that lasted one evaluation](bugs/master-demoted-for-one-evaluation.md)
 - [`master recover` dropped a table whose replica was in an unreadable log](bugs/master-recover-drops-absent-replica.md)
 - [A recovery of the masters turned `auto_split` on again](bugs/master-recovery-enabled-auto-split.md)
+- [A recovery of the masters did not see what only quarantined replicas had](bugs/master-recovery-ignores-quarantined-ddl.md)
+- [A recovery of the masters misread buckets that their servers had deleted](bugs/master-recovery-misreads-deleted-buckets.md)
+- [A recovery of the masters repeated a drop that a restore had undone](bugs/master-recovery-repeats-undone-drop.md)
 - [Memtables kept an empty disk full](bugs/memtables-keep-empty-disk-full.md)
+- [A server that had missed splits gave the children a majority slowly](bugs/missed-splits-delay-majority.md)
 - [A leader exited when a log file was missing](bugs/missing-log-file-stops-leader.md)
 - [Files from before and after a log rebuild committed a replaced entry](bugs/mixed-logs-commit-replaced-entry.md)
 - [After a move, a server that did not return had no name](bugs/moved-cluster-cannot-name-missing-server.md)
+- [After followers had moved, a client sent many gets twice](bugs/moved-followers-double-gets.md)
 - [Masters that had moved formed no group](bugs/moved-masters-form-no-group.md)
+- [The history of names refused valid snapshots](bugs/name-history-refuses-valid-snapshots.md)
 - [Any name in `--lost` let a recovery replace tablets of an unknown server](bugs/named-server-excuses-unknown-tablets.md)
+- [A deeply nested value ended the process that called `client.sql()`](bugs/nested-value-crashes-client.md)
 - [A new leader served no table while its flushes hung](bugs/new-leader-waits-for-hung-flush.md)
 - [A new scan was refused as older than a finished alteration](bugs/new-scan-refused-after-column-swap.md)
 - [pyarrow's number parsers wrapped or crashed](bugs/number-overflow-wraps.md)
@@ -354,6 +385,8 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [An omitted range shared a schema version and a column ID with a later alteration](bugs/omitted-range-shares-schema-version.md)
 - [The rows of a range that a recovery of the masters had omitted could not be read](bugs/omitted-rows-cannot-be-read.md)
 - [A tablet that a recovery of the masters had omitted served again after a restart](bugs/omitted-tablet-serves-after-restart.md)
+- [On three machines, one failed disk kept intact servers from starting](bugs/one-failed-disk-blocks-restart.md)
+- [An ordered scan loaded most of a table into the client](bugs/ordered-scan-buffers-whole-table.md)
 - [Read errors at a start left a replica with deleted extents](bugs/outdated-checkpoint-after-read-errors.md)
 - [What the code assumes about systems and libraries](bugs/outside-assumptions.md)
 - [Exports shared a temporary file, and reset the mode](bugs/overlapping-exports-mix-snapshots.md)
@@ -386,7 +419,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [The read-only SQL created objects and wrote files](bugs/read-only-sql-had-effects.md)
 - [A failed stream looked complete, or lost its exception](bugs/reader-ends-after-error.md)
 - [A reader's requests moved the cluster's timestamps](bugs/reader-moves-cluster-timestamps.md)
-- [Damage to a log that had just been rebuilt dropped replicas silently](bugs/rebuilt-log-loses-its-end.md)
+- [A log that had just been rebuilt lost its end silently](bugs/rebuilt-log-loses-its-end.md)
 - [A forced recovery deleted the parent that it had rebuilt from quarantine](bugs/rebuilt-parent-is-deleted.md)
 - [A recovered table had replication factor 1](bugs/rebuilt-tablet-gives-factor-one.md)
 - [A forced recovery lost the record of a range's drop](bugs/rebuilt-tablet-loses-drop-record.md)
@@ -396,6 +429,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A forced recovery ignored a replica whose log had been unreadable](bugs/recover-ignores-absent-replica.md)
 - [A recovery of the masters gave a table the name and columns of one that never existed](bugs/recovery-applies-uncommitted-creation.md)
 - [After a recovery of the masters, a repeated scan gave other rows](bugs/recovery-forgets-history.md)
+- [A forced recovery ignored quarantined replicas at a new address](bugs/recovery-ignores-quarantine-at-new-address.md)
 - [`master recover` founded a second group beside a running one](bugs/recovery-ignores-running-majority.md)
 - [A second recovery, or a rollback of the catalog, reused IDs](bugs/recovery-reuses-ids.md)
 - [After a recovery of the masters, two schemas had the same version](bugs/recovery-reuses-schema-version.md)
@@ -406,15 +440,17 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Refused creations stopped a standby for good](bugs/refused-creations-evict-standby-counter.md)
 - [Row errors filled the retry records, the memory and the checkpoints](bugs/rejected-rows-fill-retry-records.md)
 - [A relay answered probes, but could not forward a scan](bugs/relay-needs-a-new-connection.md)
-- [A dead master stayed a witness after its removal (fixed for masters, open for tablet servers)](bugs/removed-dead-master-stays-witness.md)
+- [A dead master stayed a witness after its removal](bugs/removed-dead-master-stays-witness.md)
 - [Removed masters stayed witnesses](bugs/removed-masters-stay-witnesses.md)
 - [After 10,000 DDL calls, every rename hid the table's history](bugs/rename-hides-history.md)
+- [A rename that also added a range could half take effect](bugs/rename-with-range-half-applied.md)
 - [A SQL statement read a table that had been renamed away](bugs/renamed-table-read-after-swap.md)
 - [A change stream that was opened during a provisional drop gave no rows](bugs/reopened-stream-waits-for-provisional-drop.md)
 - [Repair had no guaranteed share on saturated loops](bugs/repair-starved-on-saturated-loops.md)
 - [The spelling of a path changed a file's ID](bugs/repeated-import-duplicates-rows.md)
 - [A range that a repeated recovery brought back kept its old schema](bugs/repeated-recovery-keeps-old-schema.md)
 - [A replaced replica counted as absent again after a restart](bugs/replaced-replica-stays-absent.md)
+- [A start after writes that stored no rows exceeded the memory limit](bugs/replay-exceeds-memory-limit.md)
 - [A resent drop deleted the table that had taken the name](bugs/resent-ddl-is-executed-again.md)
 - [A test killed masters before they had chosen their witnesses](bugs/restart-before-witnesses-are-chosen.md)
 - [A master that restarted without a quorum accepted a revoked certificate](bugs/restarted-master-forgets-revocation.md)
@@ -440,6 +476,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Rollbacks that lost writes while a majority of the tablet survived](bugs/rollback-of-machine-loses-writes.md)
 - [A long-lived client lacked the future ranges in a master outage](bugs/rolling-ranges-in-master-outage.md)
 - [Empty ranges hid the ranges that a recovery had omitted](bugs/rolling-ranges-shadow-omitted-ranges.md)
+- [Without masters, a scan of a rolling table needed bounds on both sides](bugs/rolling-scan-needs-masters.md)
 - [A salvage took three kinds of damaged logs for complete ones](bugs/salvage-overlooks-lost-records.md)
 - [A scan of changes never ended if one key was written often](bugs/scan-changes-hot-key-hang.md)
 - [A scan missed writes after a copy in place](bugs/scan-misses-write-after-copy.md)
@@ -451,8 +488,10 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A second forced recovery skipped the verification of its survivor](bugs/second-recovery-skips-verification.md)
 - [`nyala serve` accepted a revoked certificate until a poll succeeded](bugs/serve-accepts-revoked-certificate.md)
 - [One statement ended `nyala serve` for all users](bugs/serve-crashes-on-one-statement.md)
+- [`nyala serve` failed after the system had cleaned its temporary directory](bugs/serve-loses-temporary-directory.md)
 - [One machine's wrong clock had a vote for each of its servers](bugs/shared-clock-has-several-votes.md)
 - [Short-lived clients cut everybody's retry records to 30 s](bugs/short-lived-clients-fill-retry-records.md)
+- [Short stalls demoted servers among noisy ones](bugs/short-stalls-demote-noisy-servers.md)
 - [One write with a short timeout throttled all later writes](bugs/short-timeout-throttles-other-writes.md)
 - [Two connection failures did not name their cause](bugs/silent-connection-failures.md)
 - [The simulator lost no third witness](bugs/simulated-witness-loss.md)
@@ -462,6 +501,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A forced recovery that took over 5 s did not report the tablets that it had rebuilt](bugs/slow-recovery-hides-lost-writes.md)
 - [A slow page of a query was restarted until the scan timed out](bugs/slow-scan-page-restarts.md)
 - [The start of a slow sync counted as healthy time](bugs/slow-sync-start-counted-as-healthy.md)
+- [Uploads over one slow link stalled other clients' large writes](bugs/slow-uploads-block-bulk-writes.md)
 - [A reader's small request exceeded the memory limit](bugs/small-request-exceeds-memory-limit.md)
 - [A scan of the time before an upgrade gives other rows](bugs/snapshot-before-upgrade-gives-other-rows.md)
 - [A later write landed inside a snapshot](bugs/snapshot-timestamp-not-fenced.md)
@@ -469,6 +509,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A recovery of the source's masters made a standby drop the last copy of a range](bugs/source-master-recovery-drops-standby-range.md)
 - [Spark refused `min` and `max` of a view's `VARCHAR` column](bugs/spark-aggregates-varchar.md)
 - [Spark's shared client outlived its cluster](bugs/spark-client-keeps-former-cluster.md)
+- [Spark wrote null for `DEFAULT`](bugs/spark-default-keyword-writes-null.md)
 - [Spark discarded the options `operation` and `timestamp`](bugs/spark-discarded-options.md)
 - [Spark filtered a replaced column by the rules of the old type](bugs/spark-filters-replaced-column.md)
 - [Spark pushed down sums and dates that were not equivalent](bugs/spark-inexact-pushdown.md)
@@ -477,6 +518,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A Spark append erased the columns that it lacked](bugs/spark-partial-append-nulls.md)
 - [Spark pushed down more than the servers accept](bugs/spark-pushdown-exceeds-limits.md)
 - [A Python UDF over a Spark scan got the rows of another batch](bugs/spark-python-udf-wrong-rows.md)
+- [A retried Spark task that wrote other rows left those of its first attempt](bugs/spark-retry-writes-other-rows.md)
 - [Spark queries mixed snapshots, or read old ones](bugs/spark-snapshots.md)
 - [A Spark write rounded values to a replaced column's former type](bugs/spark-stale-type-rounds-written-value.md)
 - [Spark ignored `timestamp` on a view of SQL text](bugs/spark-text-view-ignores-timestamp.md)
@@ -485,9 +527,11 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A replaced voter of a split parent blocked a start without masters](bugs/split-parent-blocks-start.md)
 - [Delayed writes were never sent after their tablet had split](bugs/split-strands-delayed-writes.md)
 - [`alias()` returned the text of the rewritten statement](bugs/sql-alias-function.md)
+- [SQL failed on rows whose cells exceed 256 KiB](bugs/sql-fails-on-large-cells.md)
 - [One internal error of DuckDB failed all later statements](bugs/sql-internal-error-is-permanent.md)
 - [A column named like a keyword function was read as that function](bugs/sql-keyword-named-column.md)
 - [Partial results lost the sign of zero](bugs/sql-merges-signed-zeros.md)
+- [SQL took a correlated subquery for a constant](bugs/sql-qualify-alias-hides-correlation.md)
 - [Four rewrites of SQL assumed more than the syntax tree shows](bugs/sql-rewrite-assumed-equality.md)
 - [The SQL rewrite changed results](bugs/sql-rewrite-changed-results.md)
 - [A stale client's write differed from a current client's](bugs/stale-blocking-write.md)
@@ -499,14 +543,18 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [One stall lengthens election timeouts for seconds](bugs/stall-lengthens-election-timeouts.md)
 - [Writes to a tablet that could not commit blocked all tables of its server](bugs/stalled-tablet-blocks-other-tables.md)
 - [A standby followed a source that was restored from copies of its disks](bugs/standby-diverges-after-source-restore.md)
+- [A standby of a table with bounded ranges got no rows without its source's masters](bugs/standby-holds-rows-of-stalled-stream.md)
 - [A standby lost its source when the source's masters were replaced](bugs/standby-loses-replaced-source-masters.md)
 - [Without the source's masters, a standby got no rows](bugs/standby-stops-without-source-masters.md)
 - [A start on a full disk overwrote a synced batch](bugs/start-on-full-disk-overwrites-synced-batch.md)
 - [A start without space for its log blamed its witnesses](bugs/start-without-space-blames-witnesses.md)
 - [The status page reported moves as lagging replicas](bugs/status-page-reports-moves-as-lagging-replicas.md)
 - [The status pages misled during outages and rebalancing](bugs/status-pages-in-outages.md)
+- [The status pages misstated five details](bugs/status-pages-misstate-details.md)
 - [Stray and backslash-escaped quotes changed cells](bugs/stray-quotes-merge-rows.md)
 - [A copy by a scan and a stream lost the rows of a replacing range](bugs/stream-drop-deletes-replacing-range.md)
+- [Streams and standbys did not notice that a restore had undone rows](bugs/stream-misses-restore.md)
+- [A change stream of keys with a long common prefix took quadratic time](bugs/stream-of-long-keys-is-quadratic.md)
 - [A range addition without servers blocked all DDL of its table](bugs/stuck-range-addition-blocks-drop.md)
 - [A table of one test file failed another file](bugs/test-files-share-a-cluster.md)
 - [Text was rounded to the nearest float](bugs/text-rounded-to-float.md)
@@ -520,9 +568,11 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Tokens, datasets and empty scans needed the leader master](bugs/tokens-in-master-outage.md)
 - [A large get of deleted keys failed with "the encoded row is malformed"](bugs/tombstones-truncate-a-get.md)
 - [A subtotal row at the start of a block was stored](bugs/total-row-at-block-start.md)
+- [A lack of descriptors ended a server, or counted as a full disk](bugs/transient-errors-stop-server.md)
 - [A transient read error during a join lost rows](bugs/transient-read-error-defeats-join.md)
 - [Any unavailable tablet made short rolling ranges reject current rows](bugs/unavailable-tablet-delays-rolling-ranges.md)
 - [Tablets without a majority stopped a change stream that was behind](bugs/unavailable-tablets-block-lagging-stream.md)
+- [A server never forgot a deleted replica](bugs/unbounded-server-state.md)
 - [Unbuffered output lost rows after a signal](bugs/unbuffered-output-loses-rows.md)
 - [An outdated description refused a valid write](bugs/unconfirmed-description-refuses-write.md)
 - [After a recovery of the masters, two alterations got one schema version](bugs/unfinished-alteration-shares-schema-version.md)
