@@ -1,4 +1,4 @@
-# A full follower and a dead server stopped scans, drops and repair
+# Open: a full follower and a dead server stop scans, drops and repair
 
 **Found by** a model that tested storage and wrote none of the code (`storage/full_follower_blocks_drop_and_repair`).
 
@@ -8,7 +8,7 @@ the leader survived, but nothing commits, although two of three replicas are up.
 **Cause.** The quorum now needs the full follower, and a Raft log has no gaps. Before it can log a seal, a new leader's
 first entry or a change of membership, it must store every row that it missed, and those exceed its reserve.
 
-At first no option was built. Each was weighed on paper.
+No option was built. Each was weighed on paper.
 
 | Option | Verdict |
 |---|---|
@@ -32,57 +32,28 @@ The full follower could keep its rows and store only the leader's log end, like 
 [lost log records](../decisions/log-repair.md#wider-damage-summaries). Its acknowledgement would then commit entries that one server holds, and it would
 refuse its vote to the returning server. That weakens the quorum, so it was rejected on paper.
 
-## The fix
+## A skip of the backlog, built and removed
 
-The second option above, without its two faults. Both came from giving something up, which is not necessary.
+Commit c19d1413 let the follower continue its log at the leader's applied entry, as after a copy. That entry was committed without it, so the two others
+had everything before. It stored each later entry, and kept its old state, unused, until a copy. The skip was a checkpoint record without a state, so it needed no
+flush. The script passed, and on real servers under load, scans resumed 4 to 5 s after the kill.
 
-The follower continues its log at the leader's applied entry, as after a copy. That entry was committed without it, so the two others have
-everything up to there. It stores every later entry in full, and applies none of the commands. Its state machine and its files stay as they are.
+| Bug of that commit | Found by | Patch |
+|---|---|---|
+| A copy that was waiting for the source's flush during the skip took the old rows for those of the new position. Replicas then differed. | The simulator, in one of 500 seeds of a new fault, after 200 clean ones | dec8f9db |
+| Two followers skipped in turn, and the leader's disk was lost. One had the state and the other the log, but neither could restore the other: a loss with a surviving majority. The author had seen the case, and wrongly taken it for an outage. | An independent model tester, on real servers | 2c85bf15: a skip needs evidence of an intact majority |
+| A follower skipped a split, a second disk was wiped, and a child kept one replica. The cause was not fully established. | The simulator, in one of 1,000 seeds | 2c85bf15: no skip of a split |
+| A forced recovery left out the entries that a follower had logged after its skip. | That tester | None |
 
-| Entries | Are on |
-|---|---|
-| Up to the follower's old position | All three |
-| The skipped ones | The leader and the server that is down, as before |
-| Later ones | The leader and the follower |
+A Spin model (1580cf11) was written only after the code. It passed, since it asserted only that each entry is on two disks, and took a copy as one step.
 
-So each entry is on a majority, and no quorum or election rule changes. If the leader is now lost and the third server returns, the follower has
-the longest log, wins, sends those later entries, and hands over. That needed one change: a leader that cannot apply its log now hands over
-even if that log has a change of members.
+So many faults in so little testing made the mechanism a risk to data, for the sake of availability. It was removed, although the patched version passed the script, the
+tester's scenario and 250 seeds. Another attempt should start from 2c85bf15 and its model.
 
-The leader asks for the skip after four checks, a second apart, in which the follower blocked a commit without progress. The skip is a
-checkpoint record without a state, so it needs no flush.
+## The reserve of a full witness
 
-| Option | Verdict |
-|---|---|
-| Refuse writes once the follower lags by its reserve | Rejected again: one full disk would stop writes. |
-| The follower only promises not to vote below the leader's log end | Rejected on paper. The writes in progress at the failure would be acknowledged from one disk. |
-| Entries without payloads | Rejected on paper. The leader has usually released them, and a joined log could take one for the real entry. |
-| A copy without its extents, with the old files in a retained directory | Rejected on paper. It needs a flush on both sides, a drop would free nothing, and a forced recovery would prefer the empty replica. |
-| A flush, and then an ordinary checkpoint with the old state | My first plan. When another program fills the disk under load, the memtables exceed the reserve. |
+Those runs under load showed an older bug, which is open. Another program filled one disk of three, and 50 MB of memtables that could not be flushed pinned its log. Each write of the
+two other servers called it as a witness: 180 syncs a second, of 4 KiB each. After 20 s its reserve was gone, and it acted as if its disk hung.
 
-**Evidence.** A follower skips only if a majority of the other voters was seen intact with a committed entry beyond its log. None of those can have skipped
-since, so at most one of three replicas is outdated. Each replica remembers such a peer from acknowledgements and appends, across terms but not across a restart.
-
-My first rule asked for evidence only before a skip that discards logged commands, since every write then stays on two disks. An independent model tester showed
-that this is not enough. Two followers skipped in turn, and the leader's disk was lost: one had the state and the other the log, but neither could restore the other.
-I had seen that case, and wrongly taken it for a mere outage.
-
-**Splits.** A tablet that has logged a split asks for no skip. In one of 1,000 seeds, a follower had skipped the split, a second disk was wiped, and a child kept only one replica.
-Why no copy of the parent restored that follower was not established.
-
-**The reserve.** The follower used to log its backlog until three quarters of the reserve were gone, which left nothing for the writes in
-progress. It now estimates the whole backlog from each message, and logs none of one that would take more than half.
-
-**Tests.** `FullFollowerTest`, `OutdatedSurvivorTest`, `SecondSkipTest`, two cases of `LogSalvageTest`, and the simulator's fault
-`filled_disk_in_outage`. Beside crashes, partitions and damage, 200 seeds had 707 skips and no failure. The durability checker first failed 9 of 260 seeds, because it compared
-an outdated state with the group's applied index. On real servers under load, scans resumed 4 to 5 s after the kill, and no acknowledged row was missing after the repair.
-
-**Model.** `tests/model/backlog_skip.pml` was written after the code. With three voters, Spin finds every committed entry on two disks and in every later leader's
-log or snapshot, and at most one outdated replica: for four entries in one term, and two entries in three terms (8.4 million states, so the test has two terms). Three entries in two terms did not
-end within a minute. Each of four weakened rules fails, among them the first rule. The model has no witnesses, changes of members or rolled-back disks.
-
-**Cost.** The replica needs a whole copy later, instead of the log. It is reported as corrupt until then. Each received frame costs a lookup of its
-sender's disk flag.
-
-**Remaining.** Writes in progress that exceed the rest of the reserve, a follower without a replica, and a restart of the leader since it last heard the third server, still block the tablet.
-A forced recovery does not use the entries that an outdated replica has logged after its skip.
+A fix was tried, and not kept for lack of time to review it. Once half of the reserve was gone, `WitnessService` synced at most twice a second, after a burst of 64. The
+same run then lost 16 KiB/s instead of 730, which only postpones the end to some minutes.

@@ -23,33 +23,6 @@ ServerId Group::FindBlockingFullDisk() const {
   return has_quorum ? ServerId() : full_voter->id.server_id;
 }
 
-std::optional<Group::BlockingFollower> Group::FindBlockingFollower() const {
-  if (commit_index_ == log_.last_index()) return std::nullopt;
-  const Configuration& configuration = GetActiveConfiguration();
-  const auto& progress = leader_->progress;
-  const auto is_blocking = [&](const Progress& member) {
-    return member.id != self_ && configuration.IsVoter(member.id) &&
-           member.match_index < applied_index_ && environment_.IsDiskFull(member.id.server_id) &&
-           environment_.IsReachable(member.id.server_id);
-  };
-  const auto has_quorum = [&](bool counts_blocking) {
-    return configuration.HasQuorum([&](size_t index) {
-      return is_blocking(progress[index]) ? counts_blocking : CanAppend(progress[index]);
-    });
-  };
-  if (has_quorum(/*counts_blocking=*/false) || !has_quorum(/*counts_blocking=*/true)) {
-    return std::nullopt;
-  }
-  const Progress& follower = *std::ranges::max_element(progress, {}, [&](const Progress& member) {
-    return std::pair(is_blocking(member), member.match_index);
-  });
-  return BlockingFollower{
-      follower.id, follower.match_index, configuration.GetQuorumValue([&](size_t index) {
-        const Progress& member = progress[index];
-        return member.id == follower.id || member.avoids_leadership ? 0 : member.match_index;
-      })};
-}
-
 // Of several full followers, the quorum uses those that lack the fewest entries. The leader ticks
 // while a follower lags, so no event is needed to resume.
 bool Group::IsWithholdingCommands(const Progress& progress) const {

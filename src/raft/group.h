@@ -196,16 +196,6 @@ class Group {
   // zero.
   ServerId FindBlockingFullDisk() const;
 
-  // A voter with a full disk that lacks applied entries, and without which this leader cannot
-  // commit its log.
-  struct BlockingFollower {
-    ReplicaId id;
-    LogIndex match_index = 0;
-    // A majority of other voters, none of which avoids leadership, has acknowledged this index.
-    LogIndex intact_index = 0;
-  };
-  std::optional<BlockingFollower> FindBlockingFollower() const;
-
   // Whether a quorum of this leader's voters needs no copy.
   bool HasAppendQuorum() const;
 

@@ -115,9 +115,8 @@ void Group::ApplyNextConfiguration() {
 }
 
 void Group::AdvanceMembership() {
-  if (commit_index_ < leader_->term_start_index) return;
-  // A leader that cannot apply its log hands over too, whatever is in that log.
-  if (!unapplied_configurations_.empty() && HasAppliedOwnEntry()) return;
+  if (commit_index_ < leader_->term_start_index || !unapplied_configurations_.empty()) return;
+  // A leader that cannot apply its log hands over too.
   const bool should_hand_over = avoids_leadership_ || environment_.IsDiskFull(self_.server_id);
   if ((should_hand_over && HandOverLeadership()) || !HasAppliedOwnEntry()) return;
   const Configuration& configuration = applied_configuration_;

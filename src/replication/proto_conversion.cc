@@ -52,21 +52,6 @@ absl::StatusOr<raft::SnapshotPosition> GetSnapshotPosition(const proto::Checkpoi
                                 std::move(configuration), checkpoint.index_timestamp()};
 }
 
-proto::EntryPosition ToProto(const raft::SnapshotPosition& position) {
-  proto::EntryPosition result;
-  result.set_index(position.index);
-  result.set_term(position.term.value());
-  result.set_timestamp(position.timestamp);
-  *result.mutable_configuration() = ToProto(position.configuration);
-  return result;
-}
-
-absl::StatusOr<raft::SnapshotPosition> FromProto(const proto::EntryPosition& position) {
-  NYALA_ASSIGN_OR_RETURN(raft::Configuration configuration, FromProto(position.configuration()));
-  return raft::SnapshotPosition{position.index(), Term(position.term()), std::move(configuration),
-                                position.timestamp()};
-}
-
 proto::ServerAddress MakeServerAddress(ServerId server_id, const std::string& address) {
   proto::ServerAddress result;
   result.set_server_id(server_id.value());

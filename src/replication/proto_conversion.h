@@ -17,9 +17,6 @@ storage::ExtentLocation FromProto(const proto::Checkpoint::Extent& extent);
 
 absl::StatusOr<raft::SnapshotPosition> GetSnapshotPosition(const proto::Checkpoint& checkpoint);
 
-proto::EntryPosition ToProto(const raft::SnapshotPosition& position);
-absl::StatusOr<raft::SnapshotPosition> FromProto(const proto::EntryPosition& position);
-
 proto::ServerAddress MakeServerAddress(ServerId server_id, const std::string& address);
 proto::LogPosition MakeLogPosition(uint64_t boot_id, uint64_t offset);
 

@@ -40,11 +40,6 @@ bool SpaceMonitor::CanLogCommands(uint64_t byte_count) const {
   return !is_full() || byte_count + kept_bytes <= GetWritableBytes(WriteClass::kLog);
 }
 
-bool SpaceMonitor::CanLogBacklog(uint64_t byte_count) const {
-  return CanLogCommands(byte_count <= kDeviceBlockBytes ? byte_count
-                                                        : byte_count + reserve_.target_bytes() / 4);
-}
-
 void SpaceMonitor::Start(absl::AnyInvocable<SpaceUsage()> get_usage, Task on_measured) {
   get_usage_ = std::move(get_usage);
   on_measured_ = std::move(on_measured);

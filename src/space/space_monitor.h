@@ -33,8 +33,6 @@ class SpaceMonitor final : private WriteObserver {
 
   // False if commands of this size would take the part of the reserve that elections need.
   bool CanLogCommands(uint64_t byte_count) const;
-  // Likewise for committed commands, which can be skipped. They leave space for those that cannot.
-  bool CanLogBacklog(uint64_t byte_count) const;
 
  private:
   void OnBytesWritten(uint64_t byte_count) override;

@@ -415,9 +415,7 @@ absl::Status CopyReceiver::Install(TabletId tablet_id, const Request& request,
       replica != nullptr
           ? position.index < replica->group().applied_index()
           : !position.configuration.Contains({server_state_.server_id(), request.added_index});
-  if (is_stale || checkpoint.record.has_state_position()) {
-    return absl::FailedPreconditionError("the copy is outdated");
-  }
+  if (is_stale) return absl::FailedPreconditionError("the copy is outdated");
   if (replica != nullptr && replica->is_corrupt() && request.reuses_extents) {
     return absl::FailedPreconditionError("the copy reuses extents of a corrupt replica");
   }

@@ -175,8 +175,7 @@ void CopySource::OnCheckpoint(uint64_t copy_id, const StoredCheckpoint* checkpoi
   const auto found = copies_.find(copy_id);
   if (found == copies_.end()) return;
   Copy& copy = found->second;
-  // The replica may have skipped entries while the checkpoint waited for its flush.
-  if (checkpoint != nullptr && !checkpoint->record.has_state_position()) {
+  if (checkpoint != nullptr) {
     proto::Checkpoint& record = *copy.response.add_checkpoints() = checkpoint->record;
     const TabletId tablet_id(record.tablet_id());
     if (copy.may_stream_states) StreamStateIfLarge(copy, record);

@@ -22,14 +22,6 @@ proto::ReplicaStatus GetDetailedStatus(const HostedReplica& replica) {
   status.set_last_term(group.log().last_term().value());
   status.set_commit_index(group.commit_index());
   status.set_commit_timestamp(GetEntryTimestamp(group, group.commit_index()));
-  // A forced recovery ranks the replica by the rows that it has.
-  if (const HostedReplica::OutdatedState* outdated = replica.outdated_state()) {
-    status.set_applied_index(outdated->position.index);
-    status.set_last_index(outdated->position.index);
-    status.set_last_term(outdated->position.term.value());
-    status.set_commit_index(outdated->position.index);
-    status.set_commit_timestamp(outdated->position.timestamp);
-  }
   if (group.HasLostEntries()) {
     status.set_lost_last_term(group.lost_log_end().first.value());
     status.set_lost_last_index(group.lost_log_end().second);

@@ -6,7 +6,6 @@
 
 #include "absl/strings/str_format.h"
 #include "base/check.h"
-#include "replication/copy/backlog_skipper.h"
 #include "replication/copy/catch_up_sender.h"
 #include "replication/copy/copy_receiver.h"
 #include "replication/copy/copy_source.h"
@@ -303,11 +302,6 @@ class AssembledHost final : public Host {
     RecoveryState recovery{.extents = std::move(data_.recovered_extents[tablet_id]),
                            .start_offset = recovered.checkpoint_location.offset,
                            .rewrite_bytes = recovered.checkpoint_location.size};
-    for (const raft::Entry& entry : recovered.state_entries) {
-      replicas_.checkpointer().AddReplayBytes(recovery, EstimateReplayBytes(entry));
-      recovery.start_offset = std::min(recovery.start_offset, entry.stored_offset);
-      recovery.first_command_offset = recovery.start_offset;
-    }
     LogIndex index = position.index;
     for (const raft::Entry& entry : recovered.entries) {
       ++index;
@@ -327,10 +321,6 @@ class AssembledHost final : public Host {
                            replicas_.AddReplica(std::move(restored), std::move(snapshot)));
     replica->GetGroupForInput().RestoreAppliedEntries(recovered.unreplicated_base_term,
                                                       std::move(recovered.unreplicated_entries));
-    if (checkpoint.has_state_position()) {
-      NYALA_ASSIGN_OR_RETURN(position, FromProto(checkpoint.state_position()));
-      replica->MarkOutdated(std::move(position), recovered.state_entries);
-    }
     replica->Process();
     return absl::OkStatus();
   }
@@ -373,7 +363,6 @@ class AssembledHost final : public Host {
               }
               activation_.OnFrameReceived(server_id);
               witness_reachability_.OnFrameReceived();
-              backlog_skipper_.OnFrameReceived(server_id);
             },
         .on_raft_messages =
             [this](ServerId server_id, SharedBuffer messages) {
@@ -477,7 +466,6 @@ class AssembledHost final : public Host {
   ReplicaRetainer retainer_{replicas_};
   TabletRebuilder rebuilder_{replicas_, quarantine_, retainer_, *data_.extent_store};
   CatchUpSender catch_up_sender_{replicas_};
-  BacklogSkipper backlog_skipper_{replicas_};
   CopyReceiver copy_receiver_{replicas_, *data_.extent_store};
   StaleExtentRemover stale_extent_remover_{replicas_, *data_.extent_store, copy_receiver_};
   std::optional<CopySource> copy_source_;

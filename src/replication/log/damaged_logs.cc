@@ -60,10 +60,7 @@ size_t MergeLog(SalvagedLog earlier, SalvageMode mode, SalvagedLog& log) {
   }
   size_t restored_count = 0;
   for (auto& [tablet_id, replica] : earlier.replay.replicas()) {
-    if (mode == SalvageMode::kAllEntries) {
-      log.pools[tablet_id].AddEntries(replica);
-      if (!replica.state_entries.empty()) log.pools[tablet_id].AddEntries(RevertSkip(replica));
-    }
+    if (mode == SalvageMode::kAllEntries) log.pools[tablet_id].AddEntries(replica);
     const uint64_t state_id = replica.checkpoint->common_state_id();
     if (!IsRestorable(log, mode, tablet_id, replica.checkpoint->added_index()) ||
         !RestoreEntries(log.replay.replicas()[tablet_id], replica)) {
@@ -156,11 +153,6 @@ absl::StatusOr<SalvagedLog> SalvageAllLogs(FileSystem& file_system,
       SalvagedLog log,
       SalvageReplicas(file_system, absl::StrCat(state_directory, "/", kLogName), kMode));
   NYALA_RETURN_IF_ERROR(MergeDamagedLogs(file_system, state_directory, kMode, log).status());
-  for (auto& [tablet_id, replica] : log.replay.replicas()) {
-    if (!replica.checkpoint->has_state_position()) continue;
-    log.pools[tablet_id].AddEntries(replica);
-    replica = RevertSkip(replica);
-  }
   for (auto& [tablet_id, pool] : log.pools) {
     const auto replica = log.replay.replicas().find(tablet_id);
     if (replica == log.replay.replicas().end()) continue;

@@ -104,17 +104,7 @@ absl::StatusOr<SalvagedLog> SalvageCurrentLog(const HostEnvironment& environment
 }  // namespace
 
 absl::Status WriteReplica(wal::LogBuilder& builder, TabletId tablet_id, RecoveredReplica& replica) {
-  proto::Checkpoint checkpoint = *replica.checkpoint;
-  if (!replica.state_entries.empty()) {
-    RecoveredReplica reverted = RevertSkip(replica);
-    NYALA_RETURN_IF_ERROR(WriteReplica(builder, tablet_id, reverted));
-    const EntryId last_id = *reverted.FindLastEntryId();
-    checkpoint.mutable_state_position()->set_index(last_id.index);
-    checkpoint.mutable_state_position()->set_term(last_id.term);
-    checkpoint.set_inherits_state(true);
-    checkpoint.clear_state();
-    checkpoint.clear_extents();
-  }
+  proto::Checkpoint& checkpoint = *replica.checkpoint;
   checkpoint.set_term(replica.hard_state.term.value());
   checkpoint.set_has_voted(replica.hard_state.has_voted);
   checkpoint.set_last_index(checkpoint.index() + replica.entries.size());

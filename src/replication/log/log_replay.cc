@@ -62,52 +62,7 @@ void UpdateUnreplicatedEntries(const proto::Checkpoint& checkpoint, RecoveredRep
   replica.unreplicated_entries = std::move(entries);
 }
 
-// Completes `checkpoint` from `replica`, which has the previous one.
-void InheritState(RecoveredReplica& replica, proto::Checkpoint& checkpoint) {
-  proto::Checkpoint& previous = *replica.checkpoint;
-  proto::EntryPosition& position = *checkpoint.mutable_state_position();
-  if (previous.has_state_position()) {
-    position = previous.state_position();
-  } else {
-    if (replica.IsComplete()) {
-      // After damage, the replica may lack some of the entries, or have replaced ones.
-      const bool has_all_entries = replica.ContainsEntry({position.term(), position.index()});
-      KeepEntries(replica, previous.index() + 1,
-                  has_all_entries ? position.index() : replica.GetCommitIndex());
-      replica.state_entries = std::move(replica.entries);
-    }
-    position.set_index(previous.index());
-    position.set_term(previous.index_term());
-    position.set_timestamp(previous.index_timestamp());
-    *position.mutable_configuration() = previous.configuration();
-  }
-  replica.entries.clear();
-  checkpoint.clear_inherits_state();
-  checkpoint.set_state(std::move(*previous.mutable_state()));
-  *checkpoint.mutable_extents() = previous.extents();
-  checkpoint.set_common_state_id(previous.common_state_id());
-}
-
 }  // namespace
-
-RecoveredReplica RevertSkip(const RecoveredReplica& replica) {
-  const proto::EntryPosition& position = replica.checkpoint->state_position();
-  RecoveredReplica reverted{.checkpoint = replica.checkpoint,
-                            .checkpoint_location = replica.checkpoint_location,
-                            .hard_state = replica.hard_state,
-                            .commit_index = position.index() + replica.state_entries.size(),
-                            .first_index = position.index() + 1,
-                            .entries = replica.state_entries};
-  proto::Checkpoint& checkpoint = *reverted.checkpoint;
-  checkpoint.set_index(position.index());
-  checkpoint.set_index_term(position.term());
-  checkpoint.set_index_timestamp(position.timestamp());
-  *checkpoint.mutable_configuration() = position.configuration();
-  checkpoint.set_last_index(reverted.commit_index);
-  checkpoint.clear_unreplicated_entry_count();
-  checkpoint.clear_state_position();
-  return reverted;
-}
 
 void MergeWitnessRecord(const proto::WitnessRecord& update, WitnessRecordMap& records) {
   proto::WitnessRecord& record = records[ServerId(update.server_id())];
@@ -230,18 +185,10 @@ void LogReplay::AddCheckpoint(wal::RecordLocation location, ByteReader& reader) 
   ReadMessage(reader, checkpoint);
   RecoveredReplica& replica = replicas_[TabletId(checkpoint.tablet_id())];
   UpdateUnreplicatedEntries(checkpoint, replica);
+  KeepEntries(replica, checkpoint.index() + 1, checkpoint.last_index());
   replica.hard_state = {Term(checkpoint.term()), checkpoint.has_voted()};
+  replica.checkpoint_location = location;
   server_.clock = std::max(server_.clock, checkpoint.clock());
-  if (!checkpoint.inherits_state()) {
-    KeepEntries(replica, checkpoint.index() + 1, checkpoint.last_index());
-    replica.state_entries = {};
-    replica.checkpoint_location = location;
-  } else if (replica.checkpoint) {
-    InheritState(replica, checkpoint);
-  } else {
-    replica.entries.clear();
-    return;
-  }
   replica.checkpoint = std::move(checkpoint);
 }
 

@@ -68,8 +68,6 @@ struct RecoveredReplica {
   // commands, and the term of the entry before them.
   std::vector<raft::Entry> unreplicated_entries;
   Term unreplicated_base_term;
-  // With Checkpoint.state_position: the committed entries that follow that position.
-  std::vector<raft::Entry> state_entries;
 
   // Whether it has a checkpoint, and its entries continue that.
   bool IsComplete() const {
@@ -87,10 +85,6 @@ struct RecoveredReplica {
   // Removes the entries from `index` on, or all if they do not reach it, and appends `entry`.
   void ReplaceEntriesFrom(LogIndex index, raft::Entry entry);
 };
-
-// Returns a replica that has skipped entries as it was before, but with its present hard state.
-// Requires Checkpoint.state_position.
-RecoveredReplica RevertSkip(const RecoveredReplica& replica);
 
 // The oldest records may belong to replicas whose earlier records were released. A later checkpoint
 // always supersedes them.

@@ -44,9 +44,6 @@ class ServerState {
   std::string GetFormerAddress(ServerId server_id) const;
 
   FeatureLevel GetFeatureLevel() const;
-  bool MaySkipBacklogs() const {
-    return !is_master() && GetFeatureLevel() >= kRelease06FeatureLevel;
-  }
   FeatureLevel synced_feature_level() const { return synced_feature_level_; }
   void RaiseFeatureLevel(FeatureLevel level);  // Ignores a level that this program lacks.
 

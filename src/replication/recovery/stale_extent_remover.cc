@@ -1,6 +1,5 @@
 #include "replication/recovery/stale_extent_remover.h"
 
-#include <optional>
 #include <utility>
 
 #include "replication/proto_conversion.h"
@@ -89,14 +88,11 @@ void StaleExtentRemover::RemoveExtents(HostedReplica& replica, proto::Checkpoint
     location.file_id = kMissingFileId;
     snapshot.extents.push_back(extent_store_.ReferenceLostExtent(location));
   }
-  std::optional<raft::SnapshotPosition> outdated_position;
-  if (replica.outdated_state() != nullptr) outdated_position = replica.outdated_state()->position;
   const raft::Group& group = replica.group();
   if (!replicas_.ReplaceState(replica, group.GetAppliedPosition(), group.term(), snapshot).ok()) {
     return;
   }
   environment_.runtime.metrics.CountEvent("stale_replicas_emptied_total");
-  if (outdated_position) replica.MarkOutdated(*std::move(outdated_position));
   replica.ReportCorruption(absl::DataLossError(
       "its files were removed to make space for that copy; other servers have a majority of intact "
       "replicas"));

@@ -51,8 +51,7 @@ std::string CheckRecovery(const ReplicaSet& replicas, const HostedReplica* repli
   if (!replicas.dependencies().liveness.is_serving()) {
     return "the server is not serving yet; repeat the command";
   }
-  if (replica->is_corrupt() && !replica->has_failed_read() &&
-      replica->outdated_state() == nullptr) {
+  if (replica->is_corrupt() && !replica->has_failed_read()) {
     return "the replica has a command that its server's release cannot apply";
   }
   if (replica->GetLeaderId()) return "the tablet has a leader";
@@ -311,38 +310,25 @@ void TabletRebuilder::ForceCommit(const CallRef& call, HostedReplica& replica) {
   raft::Group& group = replica.GetGroupForInput();
   const auto pool = call->pools.extract(tablet_id);
   Rebuild& rebuild = rebuilds_[tablet_id];
+  rebuild.commit_index = pool ? ExtendRunningLog(group, pool.mapped()) : group.commit_index();
+  rebuild.last_index = group.log().last_index();
   rebuild.calls.push_back(call);
   ++call->pending_step_count;
   rebuild.result.set_tablet_id(tablet_id.value());
-  const auto request_checkpoint = [this, tablet_id] {
-    replicas_.checkpointer().RequestCheckpoint(
-        tablet_id, std::bind_front(&TabletRebuilder::ReconstructSnapshot, this, tablet_id));
-  };
-  // No entry of its log continues an outdated state.
-  if (const HostedReplica::OutdatedState* outdated = replica.outdated_state()) {
-    rebuild.commit_index = outdated->position.index;
-    rebuild.last_index = group.log().last_index();
-    rebuild.result.set_last_timestamp(outdated->position.timestamp);
-    return request_checkpoint();
-  }
-  rebuild.commit_index = pool ? ExtendRunningLog(group, pool.mapped()) : group.commit_index();
-  rebuild.last_index = group.log().last_index();
   rebuild.result.set_uncommitted_entry_count(rebuild.last_index - rebuild.commit_index);
   // A deposed leader's uncommitted entries can be later than writes that its successor
   // acknowledged.
   rebuild.result.set_last_timestamp(GetEntryTimestamp(group, rebuild.commit_index));
-  replica.ForceCommit([this, tablet_id, request_checkpoint](const auto& applied_index) {
+  replica.ForceCommit([this, tablet_id](const auto& applied_index) {
     if (!applied_index.ok()) return ReconstructSnapshot(tablet_id, nullptr);
-    request_checkpoint();
+    replicas_.checkpointer().RequestCheckpoint(
+        tablet_id, std::bind_front(&TabletRebuilder::ReconstructSnapshot, this, tablet_id));
   });
 }
 
 void TabletRebuilder::ReconstructSnapshot(TabletId tablet_id, const StoredCheckpoint* checkpoint) {
   const Rebuild& rebuild = rebuilds_.at(tablet_id);
-  if (checkpoint == nullptr ||
-      (checkpoint->record.has_state_position()
-           ? checkpoint->record.state_position().index() != rebuild.commit_index
-           : checkpoint->record.index() != rebuild.last_index)) {
+  if (checkpoint == nullptr || checkpoint->record.index() != rebuild.last_index) {
     return FinishRebuild(tablet_id, MakeReplicaChangedError());
   }
   const proto::Checkpoint& record = checkpoint->record;
@@ -358,9 +344,6 @@ void TabletRebuilder::ReconstructSnapshot(TabletId tablet_id, const StoredCheckp
   }
   const Timestamp timestamp = record.index_timestamp();
   if (survivors.empty()) {
-    // Skipped entries alone make a replica count as corrupt, but its state is that of a lagging
-    // one.
-    rebuilds_.at(tablet_id).result.set_is_joined(record.has_state_position());
     return FinishRebuild(tablet_id, BootstrapGroup(tablet_id, timestamp, std::move(snapshot)));
   }
   auto on_done = [this, tablet_id, timestamp, snapshot,

@@ -121,14 +121,8 @@ void Checkpointer::StoreFinishedSnapshots() {
   for (FinishedSnapshot& finished : std::exchange(finished_, {})) {
     const auto found = running_.find(finished.tablet_id);
     if (found == running_.end() || found->second.id != finished.id) continue;
-    HostedReplica& replica = *replicas_.FindReplica(finished.tablet_id);
-    RunningSnapshot running = std::move(running_.extract(found).mapped());
-    if (replica.outdated_state() != nullptr &&
-        running.position.index < replica.outdated_state()->skip_index) {
-      std::ranges::move(running.callbacks, std::back_inserter(requested_[finished.tablet_id]));
-    } else {
-      StoreCheckpoint(replica, std::move(running), std::move(finished.snapshot));
-    }
+    StoreCheckpoint(*replicas_.FindReplica(finished.tablet_id),
+                    std::move(running_.extract(found).mapped()), std::move(finished.snapshot));
   }
 }
 
@@ -136,41 +130,25 @@ void Checkpointer::StoreInitialCheckpoint(HostedReplica& replica, Snapshot snaps
   StoreCheckpoint(replica, CapturePosition(replica), std::move(snapshot));
 }
 
-void Checkpointer::StoreSkip(HostedReplica& replica) {
-  proto::Checkpoint record = MakeRecord(replica, replica.group().GetAppliedPosition());
-  record.set_inherits_state(true);
-  log_.AppendCheckpoint(record);
-}
-
-// Without the state.
-proto::Checkpoint Checkpointer::MakeRecord(const HostedReplica& replica,
-                                           const raft::SnapshotPosition& position) const {
+void Checkpointer::StoreCheckpoint(HostedReplica& replica, RunningSnapshot running,
+                                   Snapshot snapshot) {
   const raft::Group& group = replica.group();
-  proto::Checkpoint record;
+  StoredCheckpoint stored{.extents = std::move(snapshot.extents)};
+  proto::Checkpoint& record = stored.record;
   record.set_tablet_id(replica.GetTabletId().value());
   record.set_added_index(group.self().added_index);
   record.set_term(group.term().value());
   record.set_has_voted(group.hard_state().has_voted);
-  record.set_index(position.index);
-  record.set_index_term(position.term.value());
-  record.set_index_timestamp(position.timestamp);
+  record.set_index(running.position.index);
+  record.set_index_term(running.position.term.value());
+  record.set_index_timestamp(running.position.timestamp);
   record.set_last_index(group.log().last_index());
   if (const LogIndex base_index = group.log().base_index(); base_index < record.index()) {
     record.set_unreplicated_entry_count(record.index() - base_index);
     record.set_unreplicated_base_term(group.log().GetTerm(base_index).value());
   }
   record.set_clock(environment_.hybrid_clock.GetLatestTimestamp());
-  *record.mutable_configuration() = ToProto(position.configuration);
-  if (const HostedReplica::OutdatedState* outdated = replica.outdated_state()) {
-    *record.mutable_state_position() = ToProto(outdated->position);
-  }
-  return record;
-}
-
-void Checkpointer::StoreCheckpoint(HostedReplica& replica, RunningSnapshot running,
-                                   Snapshot snapshot) {
-  StoredCheckpoint stored{.extents = std::move(snapshot.extents)};
-  proto::Checkpoint& record = stored.record = MakeRecord(replica, running.position);
+  *record.mutable_configuration() = ToProto(running.position.configuration);
   record.set_state(std::move(snapshot.state));
   for (const storage::ExtentRef& extent : stored.extents) {
     *record.add_extents() = ToProto(extent->location());

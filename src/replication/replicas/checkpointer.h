@@ -41,10 +41,6 @@ class Checkpointer {
   // Records `snapshot` as the replica's state at its applied index, for a new or copied replica.
   void StoreInitialCheckpoint(HostedReplica& replica, Snapshot snapshot);
 
-  // Records that the replica has skipped to its applied index. Needs no flush, and releases
-  // nothing.
-  void StoreSkip(HostedReplica& replica);
-
   // Counts an entry that the replica of `recovery` has stored or replayed.
   void AddReplayBytes(RecoveryState& recovery, uint64_t byte_count) {
     recovery.replay_bytes += byte_count;
@@ -87,8 +83,6 @@ class Checkpointer {
   void StartRequestedSnapshots();
   void StoreFinishedSnapshots();
   RunningSnapshot CapturePosition(HostedReplica& replica);
-  proto::Checkpoint MakeRecord(const HostedReplica& replica,
-                               const raft::SnapshotPosition& position) const;
   void StoreCheckpoint(HostedReplica& replica, RunningSnapshot running, Snapshot snapshot);
   bool IsReplayCheckDue() const;
   void LimitReplayBytes();

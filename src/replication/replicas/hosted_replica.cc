@@ -46,17 +46,8 @@ bool CanLogMessage(const ReplicaDependencies& dependencies, const raft::Message&
   const uint64_t byte_count = CountCommandBytes(*request);
   const wal::WriteAheadLog& log = dependencies.log.file_log();
   const uint64_t unsynced_bytes = log.GetAppendedOffset() - log.GetSyncedOffset();
-  if (byte_count == 0) return true;
-  const space::SpaceMonitor& space = *dependencies.environment.space;
-  // A part of a backlog would only take the space of the entries that follow a skip.
-  if (request->commit_index > request->previous_index &&
-      dependencies.server_state.MaySkipBacklogs()) {
-    const uint64_t entry_count = std::max<uint64_t>(request->commit_index - request->previous_index,
-                                                    request->entries.size());
-    const uint64_t backlog_bytes = byte_count * entry_count / request->entries.size();
-    return space.CanLogBacklog(backlog_bytes + unsynced_bytes);
-  }
-  return space.CanLogCommands(byte_count + unsynced_bytes);
+  return byte_count == 0 ||
+         dependencies.environment.space->CanLogCommands(byte_count + unsynced_bytes);
 }
 
 }  // namespace
@@ -78,7 +69,6 @@ absl::Status HostedReplica::RestoreStateMachine(Snapshot snapshot) {
     state_machine_.reset();
   }
   integrity_ = Integrity::kIntact;
-  if (std::exchange(outdated_state_, nullptr)) EndApplyPause();
   environment_.hybrid_clock.RecordDurableTimestamp(group_.applied_timestamp());
   UpdateLeadershipAvoidance();
   NYALA_ASSIGN_OR_RETURN(state_machine_,
@@ -87,33 +77,7 @@ absl::Status HostedReplica::RestoreStateMachine(Snapshot snapshot) {
   return absl::OkStatus();
 }
 
-void HostedReplica::MarkOutdated(raft::SnapshotPosition position,
-                                 std::span<const raft::Entry> entries) {
-  outdated_state_ =
-      std::make_unique<OutdatedState>(OutdatedState{std::move(position), group_.applied_index()});
-  raft::SnapshotPosition& current = outdated_state_->position;
-  for (const raft::Entry& entry : entries) {
-    const std::optional<SharedBuffer> payload =
-        entry.is_compressed ? DecompressCommand(entry.payload.view()) : entry.payload;
-    const bool is_command = entry.type == raft::EntryType::kCommand;
-    if (is_command && (!payload || !state_machine_->IsKnownCommand(payload->view()))) break;
-    ++current.index;
-    current.term = entry.term;
-    current.timestamp = entry.timestamp;
-    if (is_command) {
-      state_machine_->Apply({current.index, entry.term, entry.timestamp, *payload});
-    } else if (entry.type == raft::EntryType::kConfiguration) {
-      ByteReader reader(entry.payload.view());
-      current.configuration = raft::DecodeConfiguration(reader);
-    }
-  }
-  integrity_ = Integrity::kInvalidState;
-  UpdateLeadershipAvoidance();
-  replicas_.callbacks().on_replica_corrupt(*this);
-}
-
 void HostedReplica::Close() {
-  replicas_.paused_command_bytes() -= std::exchange(paused_command_bytes_, 0);
   EndApplyPause();
   if (std::exchange(reported_ready_term_, Term())) state_machine_->OnLeadershipChanged();
   FailWaiters();
@@ -130,7 +94,7 @@ void HostedReplica::ReceiveMessage(const raft::ReplicaId& sender, Term term,
   if (environment_.space->is_full() && !CanLogMessage(dependencies_, message)) {
     return CountEvent("appends_dropped_for_disk_space_total");
   }
-  if ((is_apply_paused_ || outdated_state_) && !AdmitDuringApplyPause(sender, term, message)) {
+  if (is_apply_paused_ && !AdmitDuringApplyPause(sender, term, message)) {
     return CountEvent("appends_dropped_for_restoration_total");
   }
   if (group_.is_leader() && term == group_.term() && sender != group_.self() &&
@@ -153,22 +117,6 @@ void HostedReplica::ReceiveMessage(const raft::ReplicaId& sender, Term term,
                                      term == group_.term() &&
                                      sender.server_id == group_.leader_id();
   (is_plain_confirmation ? group_ : GetGroupForInput()).Receive(sender, term, message);
-  if (term == group_.term() && sender != group_.self()) UpdateIntactPeer(sender, message);
-}
-
-// An outdated replica avoids leadership, and proposes no command.
-void HostedReplica::UpdateIntactPeer(const raft::ReplicaId& sender, const raft::Message& message) {
-  LogIndex index = 0;
-  if (const auto* ack = std::get_if<raft::AppendAck>(&message)) {
-    if (group_.is_leader() && !ack->avoids_leadership) index = ack->match_index;
-  } else if (const auto* request = std::get_if<raft::AppendRequest>(&message);
-             request != nullptr && !request->entries.empty() &&
-             request->entries.back().type == raft::EntryType::kCommand &&
-             request->entries.back().term == group_.term()) {
-    index = request->commit_index;
-  }
-  index = std::min(index, group_.commit_index());
-  if (index > intact_peer_.index) intact_peer_ = {sender, index};
 }
 
 // A probe beyond the log is dropped too, since its rejection would make the leader send the dropped
@@ -191,7 +139,6 @@ bool HostedReplica::AdmitDuringApplyPause(const raft::ReplicaId& sender, Term te
 
 void HostedReplica::EndApplyPause() {
   is_apply_paused_ = false;
-  if (outdated_state_) return;  // Its commands stay in memory.
   replicas_.paused_command_bytes() -= std::exchange(paused_command_bytes_, 0);
 }
 
@@ -239,7 +186,7 @@ void HostedReplica::PrefetchForProcessing(int depth) const {
 // Flow control counts compressed bytes, and its window depends on the sender's memory limit. One
 // window can therefore expand to many times this server's limit.
 bool HostedReplica::IsApplyDeferred() const {
-  if (!HasUnappliedEntries() || is_apply_paused_ || outdated_state_) return false;
+  if (!HasUnappliedEntries() || is_apply_paused_) return false;
   const raft::Entry& next = group_.log().GetEntry(group_.applied_index() + 1);
   if (next.type != raft::EntryType::kCommand) return false;
   if (!group_.is_leader()) return environment_.delegate->IsOverMemoryLimit();
@@ -253,7 +200,6 @@ void HostedReplica::ApplyCommittedEntries() {
   while (HasUnappliedEntries() && !is_apply_paused_) {
     if (IsApplyDeferred()) return replicas_.DeferApply(tablet_id_);
     const raft::Entry& next = group_.log().GetEntry(group_.applied_index() + 1);
-    if (outdated_state_ && next.type == raft::EntryType::kCommand) return;
     if (group_.applied_index() + 2 <= group_.commit_index()) {
       PrefetchPayload(group_.log().GetEntry(group_.applied_index() + 2));
     }
@@ -309,7 +255,7 @@ void HostedReplica::RecordAppliedEntry(const raft::Entry& entry) {
 }
 
 uint64_t HostedReplica::EstimateStagingBytes() const {
-  if (!HasUnappliedEntries() || is_apply_paused_ || outdated_state_ || HasUnreportedLeadership() ||
+  if (!HasUnappliedEntries() || is_apply_paused_ || HasUnreportedLeadership() ||
       IsApplyDeferred()) {
     return 0;
   }
@@ -365,17 +311,14 @@ void HostedReplica::LearnAddressOfLearner(const raft::Entry& entry) {
   }
 }
 
-Term HostedReplica::GetReadyTerm() const {
-  return group_.IsReadyLeader() && !outdated_state_ ? group_.term() : Term();
-}
-
 bool HostedReplica::HasUnreportedLeadership() const {
-  return GetReadyTerm() != reported_ready_term_ || group_.leader_id() != reported_leader_id_;
+  return (group_.IsReadyLeader() ? group_.term() : Term()) != reported_ready_term_ ||
+         group_.leader_id() != reported_leader_id_;
 }
 
 void HostedReplica::ReportLeadership() {
   if (!HasUnreportedLeadership()) return;
-  const Term ready_term = GetReadyTerm();
+  const Term ready_term = group_.IsReadyLeader() ? group_.term() : Term();
   if (environment_.options.observer != nullptr && group_.is_leader() &&
       reported_leader_id_ != group_.leader_id()) {
     environment_.options.observer->OnLeaderElected(group_.leader_id(), tablet_id_, group_.term());
@@ -474,7 +417,7 @@ void HostedReplica::CompleteWaiters() {
     const bool needs_leadership = waiter.round != 0;
     if (needs_leadership && (!IsReadyLeader() || waiter.term != group_.term())) {
       waiter.on_done(MakeNotLeaderStatus());
-    } else if (waiter.index <= GetAppliedEntry().index &&
+    } else if (waiter.index <= group_.applied_index() &&
                (!needs_leadership ||
                 waiter.round <= (waiter.accepts_plain_majority ? group_.GetConfirmedRound()
                                                                : group_.GetFencedRound()))) {

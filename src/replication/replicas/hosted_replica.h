@@ -3,7 +3,6 @@
 
 #include <algorithm>
 #include <memory>
-#include <span>
 #include <vector>
 
 #include "absl/container/inlined_vector.h"
@@ -70,24 +69,6 @@ class HostedReplica final : public Replica, private raft::Environment {
   // Whether it is corrupt because of a read, and not of a command that it does not know.
   bool has_failed_read() const { return integrity_ == Integrity::kFailedRead; }
 
-  // Of a replica that has skipped committed entries; see BacklogSkipper. It is corrupt until a copy
-  // replaces its state machine, which gets no command and which readers see as that of a lagging
-  // follower.
-  struct OutdatedState {
-    raft::SnapshotPosition position;  // Of the state machine.
-    LogIndex skip_index = 0;          // No checkpoint below it can be stored.
-  };
-  const OutdatedState* outdated_state() const { return outdated_state_.get(); }
-  // The state machine is at `position`, and first gets the committed `entries` after that.
-  void MarkOutdated(raft::SnapshotPosition position, std::span<const raft::Entry> entries = {});
-
-  // The member that was last seen to be intact with a committed `index`, since this server's start.
-  struct IntactPeer {
-    raft::ReplicaId id;
-    LogIndex index = 0;
-  };
-  const IntactPeer& intact_peer() const { return intact_peer_; }
-
   // Called when a reason for raft::Group::SetAvoidsLeadership() has changed.
   void UpdateLeadershipAvoidance();
   // Also tells the leader, which would not learn of the change while it is idle.
@@ -125,18 +106,15 @@ class HostedReplica final : public Replica, private raft::Environment {
   void ConfirmRead(IndexCallback on_done) override;
   void ConfirmMajority(IndexCallback on_done) override;
   void FenceTimestamp(Timestamp timestamp, IndexCallback on_done) override;
-  Timestamp GetAppliedTimestamp() const override { return GetAppliedEntry().timestamp; }
+  Timestamp GetAppliedTimestamp() const override { return group_.applied_timestamp(); }
   AppliedEntry GetAppliedEntry() const override {
-    if (outdated_state_) {
-      return {outdated_state_->position.index, outdated_state_->position.timestamp};
-    }
     return {group_.applied_index(), group_.applied_timestamp()};
   }
   void BroadcastCommitIndex() override {
     if (IsReadyLeader()) group_.BroadcastCommitIndex();
   }
   Timestamp GetCompleteTimestamp() const override {
-    return std::max(GetAppliedTimestamp(), fenced_timestamp_);
+    return std::max(group_.applied_timestamp(), fenced_timestamp_);
   }
   void WaitUntilApplied(LogIndex index, IndexCallback on_done) override;
   void RequestCheckpoint() override;
@@ -188,13 +166,11 @@ class HostedReplica final : public Replica, private raft::Environment {
   void FailWaiters();
   bool AdmitDuringApplyPause(const raft::ReplicaId& sender, Term term,
                              const raft::Message& message);
-  void UpdateIntactPeer(const raft::ReplicaId& sender, const raft::Message& message);
   void EndApplyPause();
   bool IsApplyDeferred() const;
   void ApplyCommittedEntries();
   void UpdateLeaderStall();
   void RecordAppliedEntry(const raft::Entry& entry);
-  Term GetReadyTerm() const;
   bool HasUnreportedLeadership() const;
   void LearnAddressOfLearner(const raft::Entry& entry);
   void ReportLeadership();
@@ -250,8 +226,6 @@ class HostedReplica final : public Replica, private raft::Environment {
   bool has_stalled_as_leader_ = false;
   bool is_configuration_unsynced_ = false;
   bool is_apply_paused_ = false;
-  IntactPeer intact_peer_;
-  std::unique_ptr<OutdatedState> outdated_state_;
   std::unique_ptr<StateMachine> state_machine_;  // Last, since its destructor may use the replica.
 };
 

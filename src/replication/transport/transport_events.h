@@ -15,7 +15,7 @@ namespace nyala::replication {
 
 // What a frame's body holds. Each channel but kRaft carries one Protobuf message type between two
 // servers, whether or not they serve or share a tablet. The values are on the wire.
-enum class Channel : uint8_t { kRaft, kLiveness, kHealth, kCopyProgress, kSkipBacklog, kCount };
+enum class Channel : uint8_t { kRaft, kLiveness, kHealth, kCopyProgress, kCount };
 
 // What every frame says about its sender's liveness.
 struct LivenessAnnouncement {

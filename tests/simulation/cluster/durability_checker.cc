@@ -192,8 +192,7 @@ absl::Status DurabilityChecker::CheckReplica(const TabletRecord& tablet, const r
 absl::Status DurabilityChecker::CheckTabletState(const TabletRecord& tablet,
                                                  replication::Replica& replica) {
   auto& state = dynamic_cast<tserver::Tablet&>(replica.GetStateMachine());
-  // The group's is higher only if the replica has skipped a backlog.
-  const LogIndex applied_index = replica.GetAppliedEntry().index;
+  const LogIndex applied_index = GetGroup(replica).applied_index();
   if (tablet.seal_index && *tablet.seal_index <= applied_index && !state.is_sealed()) {
     return absl::InternalError(absl::StrCat("the seal at entry ", *tablet.seal_index, " is lost"));
   }

@@ -26,10 +26,6 @@ std::string FaultEnvironment::ScheduleRecovery(Task recover) {
   // Most faults end near the failure detector's timeout, and some outlast the repair delay.
   const Duration duration = random().GenerateBool(75) ? random().GenerateDuration(30ms, 3s)
                                                       : random().GenerateDuration(2s, 16s);
-  return ScheduleRecovery(duration, std::move(recover));
-}
-
-std::string FaultEnvironment::ScheduleRecovery(Duration duration, Task recover) {
   const uint64_t recovery_id = context_.GenerateToken();
   pending_recoveries_.emplace(recovery_id, std::move(recover));
   context_.world().events().ScheduleAfter(duration, [this, recovery_id] { Recover(recovery_id); });

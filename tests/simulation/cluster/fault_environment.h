@@ -18,7 +18,6 @@ struct Fault {
   uint64_t weight;  // The relative frequency.
   // Returns a description of what it did, or nothing if the fault is not possible now.
   std::function<std::string()> inject;
-  bool needs_name = false;  // A seed never chooses it by itself.
 };
 
 enum class MasterFaultKind { kRemoval, kDataLoss };
@@ -48,7 +47,6 @@ class FaultEnvironment {
   // Runs `recover` exactly once: after a random duration, or in RecoverFromAllFaults(). Returns
   // " for <duration>".
   std::string ScheduleRecovery(Task recover);
-  std::string ScheduleRecovery(Duration duration, Task recover);
   void RecoverFromAllFaults();
 
  private:

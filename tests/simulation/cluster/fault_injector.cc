@@ -52,7 +52,6 @@ absl::StatusOr<std::vector<Fault>> FaultInjector::SelectFaults(
         membership_faults_.ListFaults(), ListGrayFaults(environment_)}) {
     faults.insert(faults.end(), group.begin(), group.end());
   }
-  if (!fault_names) std::erase_if(faults, [](const Fault& fault) { return fault.needs_name; });
   if (fault_names) {
     for (const std::string& name : *fault_names) {
       if (std::ranges::count(faults, name, &Fault::name) == 0) {

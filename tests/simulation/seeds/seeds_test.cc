@@ -42,17 +42,6 @@ TEST(StallTest, SlowDiskExceedsTheWriteLatencyLimit) {
   FAIL() << "no seed stalls only with the slow disk";
 }
 
-TEST(FullFollowerTest, SkippedBacklogsKeepEveryPromise) {
-  const SimulationOptions options{.fault_names = std::set<std::string>{"filled_disk_in_outage"}};
-  int skipping_seed_count = 0;
-  for (uint64_t seed = 1; seed <= 60 && skipping_seed_count < 3; ++seed) {
-    SimulationResult result = SimulateCluster(seed, options);
-    ASSERT_EQ(result.status, absl::OkStatus()) << "seed " << seed;
-    if (result.counters["backlogs_skipped_total"] > 0) ++skipping_seed_count;
-  }
-  EXPECT_EQ(skipping_seed_count, 3);
-}
-
 // Abseil's hash containers and the allocator give other orders and addresses in the second run.
 TEST(DeterminismTest, SameSeedGivesSameTrace) {
   for (uint64_t seed = 1; seed <= kSeedsPerTest; ++seed) {

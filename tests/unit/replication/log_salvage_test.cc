@@ -5,7 +5,6 @@
 
 #include "replication/entry_coding.h"
 #include "replication/log/damaged_logs.h"
-#include "replication/log/log_rebuild.h"
 #include "replication/log/log_record.h"
 #include "replication/log/tail_summary.h"
 #include "simulation/runtime/simulated_world.h"
@@ -36,15 +35,6 @@ std::string MakeCheckpoint(LogIndex index, LogIndex last_index, int member_count
   checkpoint.set_index(index);
   checkpoint.set_index_term(1);
   checkpoint.set_last_index(last_index);
-  return EncodeRecordType(RecordType::kCheckpoint) + checkpoint.SerializeAsString();
-}
-
-std::string MakeSkip(LogIndex index, LogIndex state_index) {
-  proto::Checkpoint checkpoint;
-  EXPECT_TRUE(checkpoint.ParseFromString(MakeCheckpoint(index, index).substr(sizeof(RecordType))));
-  checkpoint.set_inherits_state(true);
-  checkpoint.mutable_state_position()->set_index(state_index);
-  checkpoint.mutable_state_position()->set_term(1);
   return EncodeRecordType(RecordType::kCheckpoint) + checkpoint.SerializeAsString();
 }
 
@@ -107,37 +97,6 @@ TEST(LogSalvageTest, NoOpWithoutATermStartContinuesTheLogIfItsPredecessorIsProve
   EXPECT_EQ(get_last_index(/*term=*/3, /*member_count=*/1), 4);
   // The leader of term 2 may have replaced entry 2.
   EXPECT_EQ(get_last_index(/*term=*/3, /*member_count=*/3), 2);
-}
-
-TEST(LogSalvageTest, ReplicaThatHasSkippedEntriesEndsAtItsState) {
-  std::vector<std::string> records = {MakeCheckpoint(1, 1), MakeEntry(2),    MakeEntry(3),
-                                      MakeEntry(4),         MakeSkip(10, 3), MakeEntry(11)};
-  EXPECT_EQ(GetSalvagedLastIndex(records), 3);
-  records.insert(records.end(), {MakeSkip(20, 3), MakeEntry(21)});
-  EXPECT_EQ(GetSalvagedLastIndex(records), 3);
-  records[2] = kLostRecord;
-  EXPECT_LE(GetSalvagedLastIndex(records), 2);
-  records[0] = std::exchange(records[2], MakeEntry(3));
-  EXPECT_FALSE(SalvageRecords(records).replay.replicas().contains(kTabletId));
-}
-
-TEST(LogSalvageTest, RebuiltLogKeepsASkipAndTheEntriesBeforeIt) {
-  LogReplay replay;
-  for (const std::string& record :
-       {MakeCheckpoint(1, 1), MakeEntry(2), MakeEntry(3), MakeSkip(10, 3), MakeEntry(11)}) {
-    ASSERT_EQ(replay.AddRecord({}, record), absl::OkStatus());
-  }
-  simulation::SimulatedWorld world(/*seed=*/1);
-  simulation::SimulatedNode& node = world.AddNode("node");
-  ASSERT_TRUE(node.disk().CreateDirectories("/log").ok());
-  wal::LogBuilder builder(node.runtime(), {.directory = "/log"}, wal::kFirstLogOffset);
-  ASSERT_TRUE(WriteReplica(builder, kTabletId, replay.replicas().at(kTabletId)).ok());
-  ASSERT_TRUE(builder.SyncRecords().ok());
-
-  SalvagedLog rebuilt = SalvageReplicas(node.disk(), "/log", SalvageMode::kProvenEntries).value();
-  const RecoveredReplica& replica = rebuilt.replay.replicas().at(kTabletId);
-  EXPECT_EQ(replica.FindLastEntryId(), (EntryId{1, 11}));
-  EXPECT_EQ(RevertSkip(replica).FindLastEntryId(), (EntryId{1, 3}));
 }
 
 // Entry 2 has been released.
