@@ -196,7 +196,6 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [An earlier Flink or Spark job superseded a later one with its writer name](bugs/connector-jobs-change-their-order.md)
 - [A replay revived a deleted row in a mirror or a copy](bugs/copies-lose-delete-versions.md)
 - [A copy that was larger than the free space was repeated without end](bugs/copy-larger-than-free-space.md)
-- [A copy took an outdated state for a current one](bugs/copy-of-an-outdated-state.md)
 - [A copy of a cluster took over its original](bugs/copy-takes-over-its-original.md)
 - [Recoveries from a copy without a timestamp overflowed the schema numbers](bugs/copy-without-timestamp-overflows-schema-numbers.md)
 - [`cluster recover` did not say that its survivor was corrupt](bugs/corrupt-survivor-is-not-reported.md)
@@ -288,7 +287,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Masters that resumed after `master recover` deleted live replicas](bugs/former-masters-outlive-a-recovery.md)
 - [The fourth audit](bugs/fourth-audit.md)
 - [A join without disk space advised to stop the intact survivor](bugs/full-disk-refusal-names-intact-survivor.md)
-- [A full follower and a dead server stopped scans, drops and repair](bugs/full-follower-blocks-drop-and-repair.md)
+- [Open: a full follower and a dead server stop scans, drops and repair](bugs/full-follower-blocks-drop-and-repair.md)
 - [Three losses in the redesigned recoveries](bugs/gaps-in-the-redesigned-recoveries.md)
 - [Overwritten rows filled the disks for good](bugs/garbage-keeps-disk-full.md)
 - [A garbled sector in progress destroyed earlier writes](bugs/garbled-sector-loses-write.md)
