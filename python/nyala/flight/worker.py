@@ -9,7 +9,6 @@ import tempfile
 import threading
 from collections.abc import Generator
 from multiprocessing.connection import Connection
-from typing import Any
 
 import pyarrow as pa
 
@@ -17,20 +16,6 @@ from nyala.client import Client, connect
 from nyala.errors import Error
 from nyala.flight.jdbc_driver import list_truncated_timestamps
 from nyala.sql.preparation import bind_parameters
-from nyala.sql.statement import open_result
-
-
-def stream_result(
-    client: Client, statement: str, timestamp: int | None
-) -> Generator[Any, None, None]:
-    """Yields the result's schema, and then each batch as an Arrow IPC stream."""
-    schema, batches = open_result(client, statement, timestamp)
-    yield schema
-    for batch in batches:
-        sink = pa.BufferOutputStream()
-        with pa.ipc.new_stream(sink, batch.schema) as writer:
-            writer.write_batch(batch)
-        yield sink.getvalue()
 
 
 def bind_parameter_columns(

@@ -16,7 +16,8 @@ from typing import Any, TypeVar
 import pyarrow as pa
 
 from nyala.errors import Error, Unavailable
-from nyala.flight.worker import stream_result
+from nyala.sql.catalog_client import CatalogClient
+from nyala.sql.statement import open_result
 from nyala.temporary_directories import create_temporary_directory
 
 MAX_BUSY_WORKER_COUNT = 64  # Each takes about 100 MiB.
@@ -33,6 +34,19 @@ WORKER_PROGRAM = (
 )
 
 Result = TypeVar("Result")
+
+
+def _stream_result(
+    client: CatalogClient, statement: str, timestamp: int | None
+) -> Generator[Any, None, None]:
+    """Runs in a worker. Yields the result's schema, and then each batch as an Arrow IPC stream."""
+    schema, batches = open_result(client, statement, timestamp)
+    yield schema
+    for batch in batches:
+        sink = pa.BufferOutputStream()
+        with pa.ipc.new_stream(sink, batch.schema) as writer:
+            writer.write_batch(batch)
+        yield sink.getvalue()
 
 
 def _stop_process(process: subprocess.Popen[bytes], directory: Path, owner_id: int) -> None:
@@ -147,7 +161,7 @@ class WorkerPool:
 
         def read_result() -> Generator[Any, None, None]:
             with self._borrow_worker(user_name) as worker:
-                worker.send_request(stream_result, statement, timestamp)
+                worker.send_request(_stream_result, statement, timestamp)
                 yield from self._yield_to_reader(worker, worker.receive_reply(is_cancelled))
                 while (buffer := worker.receive_reply(is_cancelled)) is not None:
                     batch = pa.ipc.open_stream(buffer).read_next_batch()
