@@ -8,3 +8,7 @@ Found by `make test-threads`, once, when a scan met a corrupt extent.
 `Status::UnrefNonInlined`, inside Debian's uninstrumented Abseil, so the sanitizer does not see that ordering. There is no race.
 
 **Fix.** A suppression for that function alone.
+
+**The suppression was incomplete.** `PublicApiTest` later reported the same race under load, with `Status::Unref` directly below `operator delete`.
+The disassembly of `UnrefNonInlined` has a locked decrement and three deletes, of which the last is a `jmp`, so its frame is missing from that
+stack. The suppression now names `Status::Unref`, which matches both functions.
