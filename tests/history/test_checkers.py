@@ -121,6 +121,9 @@ def make_valid_events():
             write_outcome="refused",
             scanned_values=None,
         ),
+        "recovery": make_event("fault", 100, name="recover_masters", targets=[]),
+        "lost_outcome": make_event("lost_outcome", 110, workload="names"),
+        "other_lost_outcome": make_event("lost_outcome", 110, workload="layouts"),
         "range_read": make_event("range_read", 10, actual=[[1, 2]], expected=[[1, 2]]),
         "row_count": make_event("row_count", 10, sql_count=2, scanned_count=2, distinct_count=2),
         "final_creation": make_event("creation", 400, name=FINAL_TABLE_NAME, creator="client-0"),
@@ -226,6 +229,11 @@ ANOMALIES = {
     checkers.check_bulk_rows: [
         ("old_version", "bulk_scan", {"blocks": [[0, 6, 1], [0, 7, 99]]}),
         ("damaged_extra_row", "bulk_scan", {"row_count": 101}),
+    ],
+    checkers.check_lost_outcomes: [
+        ("no_recovery", "recovery", {"name": "wipe_master"}),
+        ("before_the_recovery", "lost_outcome", {"start": 90}),
+        ("two_calls_of_one_workload", "other_lost_outcome", {"workload": "names"}),
     ],
     checkers.check_reused_names: [
         ("other_rows", "name_reuse", {"scanned_values": []}),

@@ -4,7 +4,7 @@ from history.checkers.aggregates import check_aggregates, check_row_counts
 from history.checkers.availability import check_availability
 from history.checkers.convergence import check_bulk_rows, check_convergence, check_errors
 from history.checkers.creation import check_concurrent_creation
-from history.checkers.ddl import check_ddl_atomicity
+from history.checkers.ddl import check_ddl_atomicity, check_lost_outcomes
 from history.checkers.linearizability import check_linearizability
 from history.checkers.minority import check_minority_refusal
 from history.checkers.names import check_reused_names
@@ -25,6 +25,7 @@ CHECKERS = [
     check_minority_refusal,
     check_availability,
     check_ddl_atomicity,
+    check_lost_outcomes,
     check_concurrent_creation,
     check_reused_names,
     check_replaced_ranges,

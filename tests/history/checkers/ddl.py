@@ -1,6 +1,6 @@
 """Checks that each table of the DDL workload is always exactly one version of ddl_model.py."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from history.ddl_model import DROPPED_VERSION, get_definition, get_row
 from history.recording import History
@@ -110,3 +110,14 @@ def check_ddl_atomicity(history: History):
         yield from check_scan(scan, timelines[scan["table_id"]])
     for write in history.select_events("ddl_write"):
         yield from check_stale_write(write)
+
+
+def check_lost_outcomes(history: History):
+    """Each recovery of the masters may lose the outcome of one DDL call of each workload."""
+    recoveries = history.select_events("fault", name="recover_masters")
+    loss_counts = Counter()
+    for event in history.select_events("lost_outcome"):
+        caller = (event["process"], event["workload"])
+        loss_counts[caller] += 1
+        if loss_counts[caller] > sum(each["start"] < event["start"] for each in recoveries):
+            yield f"the outcome of a DDL call was lost without a recovery of the masters: {event}"

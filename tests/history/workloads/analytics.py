@@ -28,6 +28,7 @@ from history.workloads.context import (
     build_key_filter,
     repeat_while_unavailable,
 )
+from history.workloads.ddl import LOST_OUTCOME_MESSAGE
 from history.workloads.rows import TABLE_NAMES, choose_generation, choose_shared_keys, get_key_range
 from nyala.sql import run_query
 
@@ -148,7 +149,9 @@ class AnalyticsWorkload:
         command = [sys.executable, "-m", "nyala", "table", *arguments, "--json"]
         command += ["--masters", self._context.masters]
         result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True)
-        if result.returncode != 0 and not EXPECTED_FAILURE_PATTERN.search(result.stderr):
+        if LOST_OUTCOME_MESSAGE in result.stderr:
+            self._context.recorder.record_event("lost_outcome", read_clock(), workload="backups")
+        elif result.returncode != 0 and not EXPECTED_FAILURE_PATTERN.search(result.stderr):
             self._context.recorder.record_error(f"{command}: {result.stdout} {result.stderr}")
         return result.stdout if result.returncode == 0 else None
 

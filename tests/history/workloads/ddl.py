@@ -1,5 +1,6 @@
 """Takes tables through the versions of ddl_model.py, while clients with stale caches use them."""
 
+import functools
 import itertools
 from typing import Any
 
@@ -18,6 +19,7 @@ from history.workloads.context import (
 )
 
 DDL_ERRORS = (nyala.InvalidArgument, nyala.NotFound, nyala.AlreadyExists)
+LOST_OUTCOME_MESSAGE = "the masters no longer have its outcome"
 
 
 def call_ddl(function, *arguments, refusals=(), **keywords) -> tuple[Any, dict]:
@@ -37,12 +39,40 @@ def call_ddl(function, *arguments, refusals=(), **keywords) -> tuple[Any, dict]:
         return None, {"outcome": outcome, "message": str(error)}
 
 
+def call_ddl_until_resolved(function, *arguments, **keywords) -> tuple[Any, dict]:
+    """Like `call_ddl`, but outlasts any fault, and raises Unavailable for an unknown outcome."""
+    result, fields = call_ddl(function, *arguments, timeout=RESOLUTION_TIMEOUT_SECONDS, **keywords)
+    if fields["outcome"] == "unknown":
+        raise nyala.Unavailable(fields["message"])
+    return result, fields
+
+
+def restart_after_lost_outcomes(workload):
+    """Calls `workload` with a new suffix for its tables' names whenever their state is unknown.
+
+    A recovery of the masters may lose the outcome of a DDL call that is in progress.
+    """
+
+    def run_workload(context: Context, random) -> None:
+        for suffix in itertools.count():
+            try:
+                return workload(context, random, suffix)
+            except nyala.Unavailable as error:
+                if LOST_OUTCOME_MESSAGE not in str(error):
+                    raise
+                context.recorder.record_event(
+                    "lost_outcome", read_clock(), workload=workload.__name__
+                )
+
+    return run_workload
+
+
 def create_table_when_possible(
     context: Context, client: nyala.Client, *arguments, **keywords
 ) -> nyala.Table | None:
     """Waits for enough live tablet servers. Returns None if the run ends first."""
-    keywords["timeout"] = RESOLUTION_TIMEOUT_SECONDS
-    while (table := call_ddl(client.create_table, *arguments, **keywords)[0]) is None:
+    create_table = functools.partial(client.create_table, *arguments, **keywords)
+    while (table := call_ddl_until_resolved(create_table)[0]) is None:
         if context.stop_event.wait(0.5):
             break
     return table

@@ -13,13 +13,14 @@ from history.workloads.context import (
     repeat_while_unavailable,
     resolve_write,
 )
-from history.workloads.ddl import create_table_when_possible
+from history.workloads.ddl import create_table_when_possible, restart_after_lost_outcomes
 
 SCHEMA = pa.schema([("key", pa.int64()), ("first", pa.int64()), ("second", pa.int64())])
 
 
-def run_names_workload(context: Context, random) -> None:
-    names = [f"names_{context.recorder.process_name}_{index}" for index in range(3)]
+@restart_after_lost_outcomes
+def run_names_workload(context: Context, random, suffix: int) -> None:
+    names = [f"names_{context.recorder.process_name}_{index}_{suffix}" for index in range(3)]
     full_names = [context.table_prefix + name for name in names]
     with nyala.connect(context.masters) as admin:
 

@@ -11,13 +11,16 @@ import pyarrow.compute as pc
 import nyala
 from history.recording import read_clock
 from history.workloads.context import (
-    RESOLUTION_TIMEOUT_SECONDS,
     Context,
     repeat_while_unavailable,
     resolve_write,
     scan_replicas,
 )
-from history.workloads.ddl import call_ddl, create_table_when_possible
+from history.workloads.ddl import (
+    call_ddl_until_resolved,
+    create_table_when_possible,
+    restart_after_lost_outcomes,
+)
 
 KEY_COUNT = 60
 MAX_BUCKET_COUNT = 4
@@ -25,9 +28,10 @@ STALE_CLIENT_COUNT = 3
 ROLLING_POLICY = nyala.RollingRanges(interval=timedelta(seconds=2), retention=timedelta(seconds=6))
 
 
-def run_layout_workload(context: Context, random) -> None:
+@restart_after_lost_outcomes
+def run_layout_workload(context: Context, random, suffix: int) -> None:
     """Replaces ranges by others with new bounds and bucket counts, under clients' stale caches."""
-    name, bounds, values = context.table_prefix + "layouts", [0, KEY_COUNT], {}
+    name, bounds, values = f"{context.table_prefix}layouts_{suffix}", [0, KEY_COUNT], {}
     schema = pa.schema([("key", pa.int64()), ("value", pa.int64())])
     layout = {"hash_buckets": 2, "range_columns": ["key"], "range_bounds": tuple(bounds)}
     table = create_table_when_possible(context, context.client, name, schema, ["key"], **layout)
@@ -61,11 +65,13 @@ def run_layout_workload(context: Context, random) -> None:
                 _record_read(context, start, kind, rows, expected)
 
 
-def run_rolling_workload(context: Context, random) -> None:
+@restart_after_lost_outcomes
+def run_rolling_workload(context: Context, random, suffix: int) -> None:
     """No acknowledged row may be dropped before the end of its retention."""
     schema = pa.schema([("key", pa.int64()), ("time", pa.timestamp("us", "UTC"))])
     layout = {"hash_columns": ["key"], "hash_buckets": 2, "range_columns": ["time"]}
-    arguments = (context, context.client, context.table_prefix + "rolling", schema, schema.names)
+    name = f"{context.table_prefix}rolling_{suffix}"
+    arguments = (context, context.client, name, schema, schema.names)
     table = create_table_when_possible(*arguments, rolling_ranges=ROLLING_POLICY, **layout)
     times = {}
     for key in itertools.count():
@@ -89,13 +95,12 @@ def _replace_ranges(table: nyala.Table, bounds: list[int], random) -> range:
     old_bounds = bounds[first_index : last_index + 1]
     keys = range(old_bounds[0], old_bounds[-1])
     new_bounds = sorted({keys.start, keys.stop, *random.choices(keys, k=random.randint(0, 2))})
-    _, fields = call_ddl(
+    _, fields = call_ddl_until_resolved(
         table.alter,
         drop_ranges=list(itertools.pairwise(old_bounds)),
         add_ranges=list(itertools.pairwise(new_bounds)),
         hash_buckets=random.randint(1, MAX_BUCKET_COUNT),
         history_retention=timedelta(minutes=random.randint(10, 100)),
-        timeout=RESOLUTION_TIMEOUT_SECONDS,
     )
     if fields["outcome"] == "no_capacity":
         return range(0)
