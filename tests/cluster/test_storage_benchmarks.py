@@ -34,8 +34,12 @@ def test_every_script_has_a_command():
 def test_script_prints_its_result_and_removes_its_data(command, tmp_path):
     name, *arguments = command.split()
     arguments += ["--memory-limit-mib=64", "--memory-cap-mib=0", f"--directory={tmp_path}"]
-    output = subprocess.check_output(
-        [sys.executable, SCRIPT_DIRECTORY / name, *arguments], stderr=subprocess.STDOUT, text=True
+    result = subprocess.run(
+        [sys.executable, SCRIPT_DIRECTORY / name, *arguments],
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
     )
-    assert output.splitlines()[-1].startswith("result: ")
+    assert result.returncode == 0, result.stdout[-5000:]
+    assert result.stdout.splitlines()[-1].startswith("result: ")
     assert not list(tmp_path.iterdir())
