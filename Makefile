@@ -3,6 +3,8 @@ BUILD_DIRECTORY ?= build
 VENV ?= .venv
 PYTHON ?= python3
 CMAKE_ARGUMENTS ?=
+# Earlier versions also run their checks on system headers, which takes most of their time.
+CLANG_TIDY ?= clang-tidy-22
 # The directories whose sources clang-tidy checks.
 TIDY_DIRECTORIES ?= .
 # One job per core, and at most one per GiB of memory.
@@ -22,7 +24,7 @@ PYTHON_TEST_PACKAGES := chromium chromium-driver iproute2 libnss3-tools openssl 
 HISTORY_PACKAGES := iproute2 nftables $(GO_PACKAGES)
 FUZZ_PACKAGES := clang libclang-rt-dev
 KNOWN_BUG_PACKAGES := e2fsprogs
-LINT_PACKAGES := clang clang-format clang-tidy $(GO_PACKAGES) $(JAVA_PACKAGES)
+LINT_PACKAGES := clang-format $(CLANG_TIDY) $(GO_PACKAGES) $(JAVA_PACKAGES)
 
 CXX_FILES = $(shell git ls-files '*.cc' '*.h')
 GO_MODULES = $(dir $(shell git ls-files '*go.mod'))
@@ -208,7 +210,7 @@ lint: build lint-java $(VENV)/requirements-test $(VENV)/requirements-lint
 	$(foreach module,$(GO_MODULES),(cd $(module) && go vet ./...) &&) true
 	@grep -o '"file": ".*"' $(BUILD_DIRECTORY)/compile_commands.json | cut -d '"' -f 4 | \
 	  grep -F "$$(git ls-files $(TIDY_DIRECTORIES) | grep '\.cc$$')" | sort -u | \
-	  xargs -d '\n' -n 1 -P $(JOB_COUNT) clang-tidy --quiet -p $(BUILD_DIRECTORY) \
+	  xargs -d '\n' -n 1 -P $(JOB_COUNT) $(CLANG_TIDY) --quiet -p $(BUILD_DIRECTORY) \
 	  --extra-arg=-fno-caret-diagnostics
 
 lint-java: lint-dependencies
