@@ -357,16 +357,13 @@ std::vector<SpanReader::Span*> SpanReader::ListSpansSharingVersion(const Span& s
   return spans;
 }
 
+// The caller knows that the keys of `span` have the version, or replaces it by a later one.
 void SpanReader::ClaimSharedVersion(Span& span) {
   for (Span* other : ListSpansSharingVersion(span)) {
     other->received_version.Clear();
     other->is_version_shared = false;
   }
-  // The version may be in other keys of the tablet, which a split would separate from the span.
-  if (std::exchange(span.is_version_shared, false) &&
-      span.bounds.primary_keys != span.tablet->bounds.primary_keys) {
-    span.received_version.Clear();
-  }
+  span.is_version_shared = false;
 }
 
 absl::Status SpanReader::CheckHistory(const ChangePage& page) {
@@ -378,12 +375,10 @@ absl::Status SpanReader::CheckHistory(const ChangePage& page) {
         ", which may have lost changes; scan the table, and stream from the scan's timestamp"));
   }
   Span& span = *static_cast<Call&>(*call).span;
+  // A shared version stays shared if the tablet does not lack it: the leader may have found only
+  // the delete of an absent key, or have skipped the search because of its own history floor.
   // Another span may have claimed the version since the request.
-  if (result.leadership_id() == 0 || span.received_version.timestamp() == 0) {
-    return absl::OkStatus();
-  }
-  if (!result.lacks_received_version()) {
-    ClaimSharedVersion(span);
+  if (!result.lacks_received_version() || span.received_version.timestamp() == 0) {
     return absl::OkStatus();
   }
   if (!ListSpansSharingVersion(span).empty()) {
@@ -419,6 +414,7 @@ void SpanReader::RecordReceivedVersion(Span& span, const ChangePage& page, const
   }
   proto::ReceivedVersion& version = span.received_version;
   if (timestamp <= version.timestamp()) return;
+  ClaimSharedVersion(span);
   version.set_timestamp(timestamp);
   version.set_tablet_id(span.tablet->id.value());
   version.set_partition_start(span.bounds.partition.lower);

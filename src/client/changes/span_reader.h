@@ -70,7 +70,8 @@ class SpanReader {
     bool needs_fence = false;
     bool had_rows = false;  // In this round.
     // See ReadChangesRequest. `tablet` must have the version, unless its timestamp is 0. If it is
-    // shared, the tablet of any one span of the partition that shares it must.
+    // shared, the tablet of any one span of the partition that shares it must. A span stops sharing
+    // it alone only if its tablet lacks it.
     proto::ReceivedVersion received_version;
     bool is_version_shared = false;
     uint64_t leadership_id = 0;

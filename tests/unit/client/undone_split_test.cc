@@ -349,6 +349,37 @@ TEST_P(RestoredStreamTest, CursorContinuesAfterASplit) {
   EXPECT_THAT(ReadStream(), IsOk());
 }
 
+// The history floor is not replicated. Here the saved disks have a lower one, and all rows.
+TEST_P(RestoredStreamTest, ContinuesIfAChildWithoutTheRowHasSkippedItsSearch) {
+  for (const int64_t id : {3, 7}) {
+    TableDefinition definition = DefineHashTable(1);
+    definition.name = absl::StrCat("events", id);
+    definition.history_retention = 30s;
+    CreateTable(definition, MakePairs(0, 10));
+    ASSERT_THAT(OpenStream(), IsOk());
+    ASSERT_THAT(client().Write(Operation::kUpsert, MakePairs(0, 10, 1)), IsOk());
+    ASSERT_THAT(client().Write(Operation::kUpsert, {{id, 2}}), IsOk());
+    ASSERT_THAT(ReadStream(), IsOk());
+    source_ = nullptr;
+    ASSERT_THAT(client().SplitTablets({5}), IsOk());
+    const DiskImages images = SaveDisks();
+    world().RunFor(1min);
+    ASSERT_THAT(OpenStream(cursor_), IsOk());
+    ASSERT_THAT(ReadStream(), IsOk());
+    RestoreDisks(images);
+    EXPECT_THAT(ReadStream(), IsOk()) << "id " << id;
+  }
+}
+
+TEST_P(RestoredStreamTest, FailsAfterAnUndoneRowThatAChildHadFound) {
+  UndoStreamedChange([&] {
+    ASSERT_THAT(client().Write(Operation::kUpsert, {{3, 7}}), IsOk());
+    ASSERT_THAT(ReadStream(), IsOk());
+    ASSERT_THAT(client().SplitTablets({2, 5}), IsOk());
+  });
+  ExpectLostHistory();
+}
+
 TEST_P(RestoredStreamTest, CursorOfChildrenContinuesInAClientThatKnowsOnlyTheParent) {
   CreateTable(DefineHashTable(1));
   TestClient& stale_client = OpenOtherClient();
