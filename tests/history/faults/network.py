@@ -137,6 +137,8 @@ class NamespaceNetwork:
         router_commands = [
             f"link add name {name} type veth peer name eth0 netns {holder.pid}",
             f"link set dev {name} up",
+            # With arp_ignore=1, an interface answers ARP requests only for its own addresses.
+            f"address add {ROUTER_ADDRESS}/32 dev {name}",
             f"route add {address}/32 dev {name}",
         ]
         run_with_input(["ip", "-batch", "-"], router_commands)
