@@ -15,7 +15,7 @@ not to recurse are exempt, so a new function of DuckDB is isolated too. No other
 | Refusing `VARIANT` | Misses `json_contains`, and breaks working statements |
 
 An independent model tester found that the worker did not start if the program had added this package to `sys.path`. It now inherits that list
-(`test_worker_finds_the_modules_of_its_parent`).
+(`test_worker_finds_the_modules_of_its_parent`). [A relative entry](sql-worker-loads-another-installation.md) needed a second fix.
 
 **Cost.** The first such statement of a client takes about 1 s longer, and its worker keeps 100 MiB until the client is closed. An unknown crash of
 DuckDB in another statement still ends the caller.

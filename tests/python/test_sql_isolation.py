@@ -345,3 +345,14 @@ def test_worker_finds_the_modules_of_its_parent(shared_cluster, tmp_path, monkey
     get_name = importlib.import_module("added_module").get_name
     pool = worker_pool.WorkerPool(shared_cluster.masters, "")
     assert pool.call_function(get_name) == "added_module"
+
+
+def test_worker_loads_the_package_of_its_parent_after_chdir(shared_cluster, tmp_path, monkeypatch):
+    package_parent = str(Path(nyala.__file__).parents[1])
+    (tmp_path / "other" / "nyala").mkdir(parents=True)
+    (tmp_path / "other" / "nyala" / "__init__.py").write_text("raise ImportError('another copy')")
+    other_paths = [each for each in sys.path if each != package_parent]
+    monkeypatch.setattr(sys, "path", ["relative/entry", str(tmp_path / "other"), *other_paths])
+    monkeypatch.chdir(tmp_path)
+    pool = worker_pool.WorkerPool(shared_cluster.masters, "")
+    assert pool.call_function(bool) is True

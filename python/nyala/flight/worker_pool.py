@@ -56,6 +56,14 @@ def _stop_process(process: subprocess.Popen[bytes], directory: Path, owner_id: i
         shutil.rmtree(directory, ignore_errors=True)
 
 
+def _list_module_paths() -> list[str]:
+    """The program may have extended sys.path to find this package. A relative entry no longer
+    leads there after os.chdir()."""
+    paths = list(map(str, sys.path))
+    package_parent = str(Path(__file__).parents[2])
+    return paths if package_parent in paths else [package_parent, *paths]
+
+
 class Worker:
     """Unless `user_name` is None, it has only that user's grants, for its whole lifetime."""
 
@@ -73,8 +81,7 @@ class Worker:
             ]
             self._process = subprocess.Popen(
                 [sys.executable, "-P", "-c", WORKER_PROGRAM, *arguments],
-                # The program may have extended sys.path to find this package.
-                env=os.environ | {"PYTHONPATH": os.pathsep.join(map(str, sys.path))},
+                env=os.environ | {"PYTHONPATH": os.pathsep.join(_list_module_paths())},
                 stdin=subprocess.PIPE,
                 stdout=subprocess.DEVNULL,
                 pass_fds=[worker_end.fileno()],
