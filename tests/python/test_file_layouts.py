@@ -69,6 +69,7 @@ def test_uncommitted_files_of_a_spark_stream_are_left_out(tmp_path):
         entry = f'v1\n{{"path":"file:///moved/day=1/{path.name}","action":"add"}}'
         (tmp_path / "_spark_metadata" / log_name).write_text(entry)
     assert list_data_files(tmp_path) == paths[:2]
+    assert list_data_files(tmp_path / "day=1") == paths[:2]
 
 
 @pytest.mark.parametrize("log_name", ["_delta_log/0.json", "metadata/v1.metadata.json"])

@@ -411,3 +411,108 @@ def test_create_prints_the_replication_factor(run_nyala, client, table_name, tmp
     message = run_nyala("table", "import", table_name, tmp_path / "a.csv", "--create").stderr
     replication_factor = client.open_table(table_name).description.replication_factor
     assert f"with replication factor {replication_factor}" in message
+
+
+@in_one_block
+@pytest.mark.parametrize("header", ["Depot,2026", "Depot,2027-01-13", "Depot:,kg:", "Depot,kg"])
+def test_blank_row_after_every_row_changes_nothing(read_csv, header):
+    text = f"{header}\nOslo,5\nBern,6\nLima,closed\nRome,7\nBari,8\n"
+    rows, rejections = read_csv(text.replace("\n", "\r\r\n"), GENERATED_KEY)
+    assert [row[0] for row in rows] == ["Oslo", "Bern", "Lima", "Rome", "Bari"] and not rejections
+
+
+def test_blank_row_after_every_row_marks_no_title_above_a_key(read_csv):
+    with pytest.raises(nyala.InvalidArgument, match="--header-row"):
+        read_csv("code,2026\r\r\nAL,5\r\r\nID,none\r\r\nOH,7\r\r\n")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Depot,2026\n\nLima,closed\nRome,7\nBari,8\n",
+        "Depot,2027-01-13\n\nLima,closed\nRome,7\nBari,8\n",
+        "Depot:,Stock:\n\nLima,closed\nRome,7\nBari,8\n",
+        "Model,2026\n\nCorolla,sold\nX5,7\nA4,8\n",
+        "name, address\n\nAnn,Rose Cottage\nBob,12 High St\n",
+        "Stock report,January\nSKU,QTY\nA1,5\nB2,7\n",
+        "Stock report,January\nCITY,QTY\nLima,5\nOslo,7\n",
+        "Stock report,January\nID,Name\n1,Ann\n2,Bob\n",
+        "Stock report,January\nroom,area_m2\nA1,5\nB2,7\n",
+        "Stock report,January\n\nCity,Q1\nLima,5\nOslo,7\n",
+        "Stock report,January\nitem,load\nBox,5 Pallets\nBag,7 Pallets\n",
+        "Stock report\n\nName\nAnn\nBob\n",
+        "Author:,Ann\n\nCity,2026\nLima,5\nOslo,7\n",
+        "Author:,Ann\n\nName,City\nBob,Oslo\nEve,Rome\n",
+    ],
+)
+def test_two_possible_headers_need_the_header_row_without_a_key(read_csv, text):
+    with pytest.raises(nyala.InvalidArgument, match=r"row 1 may be the header.*--header-row"):
+        read_csv(text, GENERATED_KEY)
+
+
+@pytest.mark.parametrize("title", ["Created,2027-01-13", "Author:,Ann", "Year:,2027"])
+@pytest.mark.parametrize("header", ["room,area_m2", "Room,Q1", "ROOM,AREA"])
+def test_title_above_any_names_is_skipped_without_a_key(read_csv, title, header):
+    rows, rejections = read_csv(f"{title}\n\n{header}\nA1,5\nB2,7\n", GENERATED_KEY)
+    assert ([row[:2] for row in rows], rejections) == ([("A1", 5), ("B2", 7)], {})
+
+
+@in_one_block
+@pytest.mark.parametrize(
+    "text",
+    [
+        "name,email\nAnn,ann@example.com\nBob,bob77@example.com\nCy,cy2@example.org\n",
+        "make,model\nToyota,Corolla\nBMW,X5\nAudi,A4\nMazda,CX-5\n",
+        "make,model\nBMW,X5\nPeugeot,208\nFiat,500\n",
+        "name,address\nAnn,Rose Cottage\nBob,12 High St\nEve,3 Low Rd\n",
+        "name,score\nAnn,absent\nBob,5\nCy,absent\nDi,7\nEve,6\n",
+        "id,build_cost,cross_section,Release Fee\n1,10.50,1.50,3.10\n2,20.20,2.50,4.20\n",
+    ],
+)
+def test_plain_list_needs_no_option(read_csv, text):
+    test_ordinary_file_needs_no_option(read_csv, text)
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        "Box,5,0\nBag,6,0\n,11,0",
+        "Box,5,\nBag,6,3\n,11,3",
+        "Box,5,\nBag,6,\n,11,0",
+        "Box,5,0.1\nBag,6,-0.1\n,11,0.0",
+        "Box,5,1\nBag,6,2\n,11,-",
+        "Box,5,1\nBag,6,2\n\n,11,3",
+        "Box,5 kg,1\nBag,6 kg,2\n,11 kg,3",
+    ],
+)
+def test_unlabeled_total_needs_one_sum_of_several_rows(read_csv, lines):
+    text = f"item,amount,fee\n{lines}\n"
+    rows, rejections = read_csv(text, GENERATED_KEY)
+    assert len(rows) == 2 and "--total-rows" in rejections[text.count("\n")]
+    assert len(read_csv(text.replace(",11", ",12"), GENERATED_KEY)[0]) == 3
+
+
+@pytest.mark.parametrize("lines", ["Box,0,\nBag,0,3\n,0,3", "Box,5,1\nBag,6,2\n,11,0"])
+def test_last_row_without_such_sums_is_data(read_csv, lines):
+    rows, rejections = read_csv(f"item,amount,fee\n{lines}\n", GENERATED_KEY)
+    assert (len(rows), rejections) == (3, {})
+
+
+@pytest.mark.parametrize("unit", [" Pallets", "KG", "kWh", " Stück", " BOXES"])
+@pytest.mark.parametrize("label", ["Total", "Q1 Total"])
+def test_total_with_the_unit_of_the_row_above_is_no_data(read_csv, label, unit):
+    test_total_with_a_unit_is_no_data(read_csv, label, unit)
+
+
+@in_one_block
+@pytest.mark.parametrize(
+    "text",
+    [
+        "id,2025,2026\nOslo,10,20\nLima,30,40\nProduct,Units,Price\nBox,1,2\n",
+        "id,2026\nOslo,10\nLima,30\n\nProduct,Units\nBox,1\n",
+        "id,2026\n\nOslo,10\n\nLima,30\n\n\n\nProduct,Units\n\nBox,1\n",
+    ],
+)
+def test_second_header_below_years_stops_the_import(read_csv, text):
+    with pytest.raises(nyala.InvalidArgument, match="other columns"):
+        read_csv(text)

@@ -14,6 +14,7 @@ from nyala.files.csv_quotes import mask_literal_quotes
 from nyala.files.formatting import FORMULA_START
 from nyala.files.source import ReadOptions
 from nyala.files.spellings import NULL_TEXTS, AmbiguousText
+from nyala.files.total_rows import NUMBER_WITH_WORD, QUANTITY_CELL
 
 DELIMITERS = ",;\t|"
 HEADER_SEARCH_ROW_COUNT = 100
@@ -119,10 +120,23 @@ def _may_be_below_header(header: Header, rows: list[Header]) -> bool:
 
 def _is_title(row: Header, header: Header, rows: list[Header]) -> bool:
     is_prose = row.is_padded and not header.is_padded
-    following_rows = rows[row.row_number : header.row_number]
-    is_separated = not all(each.count_names() for each in following_rows)
     has_number = row.count_words() < row.count_names()
-    return is_prose or row.names[0].endswith(":") or (is_separated and has_number)
+    is_label = row.names[0].endswith(":")
+    return is_prose or is_label or (has_number and _is_separated(row, header, rows))
+
+
+def _is_separated(row: Header, header: Header, rows: list[Header]) -> bool:
+    """Returns whether more blank rows lie between `row` and `header` than between rows of data.
+
+    In a file with "\\r\\r\\n", a blank row follows every row.
+    """
+
+    def list_distances(selected_rows: list[Header]) -> list[int]:
+        numbers = (each.row_number for each in selected_rows if each.count_names())
+        return [lower - upper for upper, lower in itertools.pairwise(numbers)]
+
+    data_distance = min(list_distances(rows[header.row_number - 1 :]), default=1)
+    return max(list_distances(rows[row.row_number - 1 : header.row_number])) > data_distance
 
 
 def _may_continue_single_column(
@@ -199,10 +213,9 @@ def find_header_by_width(text: str, options: ReadOptions) -> Header | None:
 
 
 def _find_header_below_titles(first_row: Header, rows: list[Header]) -> Header | None:
-    """Returns a later row of distinct words, with a name above digits, that only titles and a blank
-    row precede.
+    """Returns a later row that only titles and a blank row precede, and that cannot be data.
 
-    Raises AmbiguousText if there is no blank row, since it may then be the first row of data.
+    Raises AmbiguousText if a later row may be either the header or data.
     """
     full_rows = [
         row
@@ -210,24 +223,127 @@ def _find_header_below_titles(first_row: Header, rows: list[Header]) -> Header |
         if len(row.names) == len(first_row.names) < 2 * row.count_names()
     ]
     for index, row in enumerate(full_rows[1:], 1):
-        has_only_titles = all(_is_title(each, row, rows) for each in full_rows[:index])
+        titles = full_rows[:index]
+        has_only_titles = all(_is_title(each, row, rows) for each in titles)
         if not has_only_titles and index > 1:
             break
-        words = row._replace(names=["" if name.isupper() else name for name in row.names])
-        if (
-            not len(set(row.names)) == len(row.names) == row.count_words()
-            or re.search(r"\d", "".join(row.names))
-            or list(map(normalize_name, row.names)) == list(map(normalize_name, first_row.names))
-            or not _has_name_above_digits(row if has_only_titles else words, rows)
-        ):
+        if not _may_be_header(row, first_row, rows):
             continue
-        if has_only_titles and not rows[row.row_number - 2].count_names():
-            return row
+        is_separated = _is_separated(titles[-1], row, rows)
+        if has_only_titles and is_separated:
+            if _is_only_header(row, titles, rows):
+                return row
+        elif has_only_titles or is_separated:
+            if not (
+                _has_label_and_value(first_row)
+                or _is_phrase_above_single_column(first_row, row, rows)
+                or _has_name_above_digits(row, rows)
+                or _list_names_above_numbers(row, rows)
+            ):
+                continue
+        elif not _is_header_without_title_form(row, rows):
+            continue
         raise AmbiguousText(
             f"row {first_row.row_number} may be the header, or a title above the header in row "
             f"{row.row_number}; pass --header-row with the number of the header"
         )
     return None
+
+
+def _may_be_header(row: Header, first_row: Header, rows: list[Header]) -> bool:
+    """Returns whether `row` has distinct words or years, and no code like one below it."""
+    if list(map(normalize_name, row.names)) == list(map(normalize_name, first_row.names)):
+        return False
+    for name, values in _list_columns(row, rows):
+        name_format = _classify_format(name)
+        if name_format != "year" and (_is_number(name) or not re.search(r"[^\W\d]", name)):
+            return False
+        like_count = list(map(_classify_format, values)).count(name_format)
+        if re.search(r"\d", name) and like_count > (len(values) // 2 if name.isdigit() else 0):
+            return False
+    return len(set(row.names)) == len(row.names)
+
+
+def _is_only_header(row: Header, titles: list[Header], rows: list[Header]) -> bool:
+    """Returns whether `row` is no data with a remark, as "Lima,closed" is below "Depot,2026"."""
+    for title in titles:
+        has_year = "year" in map(_classify_format, title.names)
+        may_name_columns = has_year or title.names[-1].endswith(":")
+        if re.search(r"\d", title.names[0]) or (
+            may_name_columns and not _has_label_and_value(title)
+        ):
+            return False
+    number_names = _list_names_above_numbers(row, rows)
+    if row.count_words() < len(row.names) or not (
+        number_names or _has_name_above_digits(row, rows)
+    ):
+        return False
+    return (
+        row.names[0] in number_names
+        or all(title.names[0] and not title.names[-1] for title in titles)
+        or all(
+            name in number_names
+            or (name.islower() and not any(map(str.islower, values)))
+            or (name.isalpha() and all(re.search(r"\d", value) for value in values))
+            for name, values in _list_columns(row, rows)
+        )
+    )
+
+
+def _is_header_without_title_form(row: Header, rows: list[Header]) -> bool:
+    """Returns whether `row` has a name above numbers, and no cell that shows it to be data.
+
+    Capitals are a code, as in "Shirt,XL", unless all of `row` has them and the words below do not.
+    """
+    columns = _list_columns(row, rows)
+    number_names = _list_names_above_numbers(row, rows)
+    coded_names = [name for name in row.names if re.search(r"\d", name)]
+    if any(name in values for name, values in columns) or not all(
+        name in number_names and re.match("[a-z]{3}", name) for name in coded_names
+    ):
+        return False
+    has_uppercase_names = row.text.isupper() and not any(
+        value.isupper() and value.isalpha() for _, values in columns for value in values
+    )
+    return any(has_uppercase_names or not name.isupper() or name == "ID" for name in number_names)
+
+
+def _is_phrase_above_single_column(first_row: Header, row: Header, rows: list[Header]) -> bool:
+    """A blank row below `first_row` is a null value if the column has others."""
+    is_phrase = len(first_row.names) == 1 and re.search("[ ,]", first_row.names[0]) is not None
+    is_blank = [not each.count_names() for each in rows[row.row_number :]]
+    return is_phrase and is_blank == sorted(is_blank)
+
+
+def _has_label_and_value(row: Header) -> bool:
+    return row.names[0].endswith(":") and not row.names[-1].endswith(":")
+
+
+def _list_names_above_numbers(header: Header, rows: list[Header]) -> list[str]:
+    def has_numbers(values: list[str]) -> bool:
+        units = {value.lstrip("0123456789.,") for value in values}
+        has_one_unit = len(units) == 1 and all(map(NUMBER_WITH_WORD.fullmatch, values))
+        return has_one_unit or 2 * sum(map(_is_number, values)) > len(values)
+
+    return [
+        name
+        for name, values in _list_columns(header, rows)
+        if name.lower() not in NULL_TEXTS and has_numbers(values)
+    ]
+
+
+def _is_number(text: str) -> bool:
+    """Includes quantities and dates."""
+    return bool(QUANTITY_CELL.fullmatch(text)) or _classify_format(text) == "date"
+
+
+def _list_columns(header: Header, rows: list[Header]) -> list[tuple[str, list[str]]]:
+    """Returns each name with the nonblank cells below it, except those of a repeated header."""
+    data_rows = [row.names for row in rows[header.row_number :] if row.names != header.names]
+    return [
+        (name, [cells[index] for cells in data_rows if index < len(cells) and cells[index]])
+        for index, name in enumerate(header.names)
+    ]
 
 
 def _select_delimiter(readings: list[Header]) -> Header | None:
@@ -271,10 +387,7 @@ def _check_value_names(header: Header, rows: list[Header]) -> None:
     """
     if _has_name_above_digits(header, rows):
         return
-    data_rows = [row.names for row in rows[header.row_number :] if row.count_names()]
-    data_rows = [cells for cells in data_rows if cells != header.names]  # A repeated header.
-    for index, name in enumerate(header.names):
-        values = [cells[index] for cells in data_rows if index < len(cells) and cells[index]]
+    for name, values in _list_columns(header, rows):
         name_format = _classify_format(name)
         formats = [_classify_format(value) for value in values] if name_format else []
         if name in values or 2 * formats.count(name_format) > len(values):

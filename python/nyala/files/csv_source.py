@@ -39,11 +39,17 @@ from nyala.files.csv_quotes import (
 )
 from nyala.files.formatting import escape_formulas, is_unquoted_in_csv, unescape_formulas
 from nyala.files.partitions import parse_partition_texts
-from nyala.files.repeated_headers import find_foreign_headers, find_header_rows, is_number_column
+from nyala.files.repeated_headers import (
+    find_foreign_headers,
+    find_header_rows,
+    get_row_distance,
+    is_number_column,
+)
 from nyala.files.source import GENERATED_KEY, Chunk, ReadOptions, Rejection, Source
 from nyala.files.spellings import AmbiguousText
 from nyala.files.text_columns import MAX_QUOTED_LENGTH, is_blank
 from nyala.files.total_rows import (
+    NUMERIC_CELL,
     CandidateClasses,
     ReadBatch,
     classify_candidates,
@@ -247,7 +253,10 @@ class CsvSource(Source):
     def _remove_repeated_headers(self, chunk: Chunk, read_previous_batch: ReadBatch) -> None:
         """Files that were concatenated, and reports of several pages, have such rows."""
         batch = chunk.batch.select(self._names)
-        foreign_indexes = find_foreign_headers(batch, self._number_names, read_previous_batch)
+        all_number_names, row_distance = self._first_block_layout
+        foreign_indexes = find_foreign_headers(
+            batch, all_number_names, read_previous_batch, row_distance
+        )
         if foreign_indexes and self._has_export_layout:
             foreign_indexes = []  # Its columns of digits may be text.
         headers = dict.fromkeys(foreign_indexes, False) | find_header_rows(
@@ -278,10 +287,16 @@ class CsvSource(Source):
     @cached_property
     def _number_names(self) -> list[str]:
         """The columns whose first block shows that their names cannot be values."""
+        return [name for name in self._first_block_layout[0] if not NUMERIC_CELL.fullmatch(name)]
+
+    @cached_property
+    def _first_block_layout(self) -> tuple[list[str], int]:
+        """The names of all columns of numbers, and the result of `get_row_distance()`."""
         batch = self._parse_batch(next(self._read_data_blocks()))
         chunk = Chunk(batch, range(len(batch)), progress=0)
         chunk.remove_rows(find_header_rows(batch, []))
-        return [name for name in self._names if is_number_column(name, chunk.batch[name])]
+        number_names = [name for name in self._names if is_number_column(chunk.batch[name])]
+        return number_names, get_row_distance(batch)
 
     def _unescape_formulas(self, texts: pa.Array, field: pa.Field) -> pa.Array:
         """Without the option, an apostrophe is an escape only if an export may have written it."""

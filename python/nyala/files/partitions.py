@@ -53,7 +53,10 @@ def list_data_files(path: Path) -> list[Path]:
         )
     for directory in path.resolve().parents:
         _check_no_transaction_log(directory)
-    if paths := list(_walk_directory(path)):
+    stream_directory = path.resolve()
+    while "=" in stream_directory.name and not (stream_directory / STREAMING_LOG_NAME).is_dir():
+        stream_directory = stream_directory.parent
+    if paths := list(_select_committed_files(_list_visible_files(path), stream_directory)):
         return paths
     raise InvalidArgument(f"the directory {path} has no data files")
 
@@ -80,9 +83,8 @@ def _read_committed_names(log_directory: Path) -> set[str]:
         raise InvalidArgument(f"{log_directory} has a malformed entry: {error}") from None
 
 
-def _walk_directory(directory: Path) -> Iterator[Path]:
-    """Omits the files that a failed batch of a Spark stream has left."""
-    paths = _list_visible_files(directory)
+def _select_committed_files(paths: Iterator[Path], directory: Path) -> Iterator[Path]:
+    """Omits the files that a failed batch has left, if a Spark stream writes to `directory`."""
     if not (directory / STREAMING_LOG_NAME).is_dir():
         return paths
     committed_names = _read_committed_names(directory / STREAMING_LOG_NAME)
@@ -96,6 +98,6 @@ def _list_visible_files(directory: Path) -> Iterator[Path]:
         if path.name.startswith(("_", ".")) and not is_partition:  # _SUCCESS, .part-0.crc
             continue
         if path.is_dir():
-            yield from _walk_directory(path)
+            yield from _select_committed_files(_list_visible_files(path), path)
         elif path.stat().st_size > 0 or get_sidecar_path(path).exists():
             yield path

@@ -11,7 +11,7 @@ from nyala.files.batches import list_true_indexes
 from nyala.files.column_names import normalize_name
 from nyala.files.spellings import NULL_TEXTS
 from nyala.files.text_columns import is_blank, match_texts
-from nyala.files.total_rows import NUMERIC_CELL, ReadBatch, get_cells, get_cells_above
+from nyala.files.total_rows import NUMERIC_CELL, ReadBatch, get_cells
 
 # The byte order mark of a later file precedes its first cell, whose quotes are then text.
 IGNORED_CHARACTERS = '\ufeff" \t'
@@ -53,12 +53,16 @@ def find_header_rows(batch: pa.RecordBatch, number_names: Sequence[str]) -> dict
 
 
 def find_foreign_headers(
-    batch: pa.RecordBatch, number_names: Sequence[str], read_previous_batch: ReadBatch
+    batch: pa.RecordBatch,
+    number_names: Sequence[str],
+    read_previous_batch: ReadBatch,
+    row_distance: int,
 ) -> list[int]:
     """Returns the indexes of the rows that may be the header of another table, by their layout.
 
     Such a row has only distinct words, also in the columns of `number_names`. If there is just one
     of those, its word may be a remark such as "unknown", so the row above must be blank.
+    `row_distance` is 2 if a blank row follows every row of the file, and otherwise 1.
     """
     if not number_names:
         return []
@@ -67,16 +71,27 @@ def find_foreign_headers(
         cells = get_cells(batch, index)
         if len(set(cells)) < len(cells) or not all(map(_is_name, cells)):
             continue
-        cells_above = get_cells_above(batch, index, read_previous_batch)
+        cells_above = get_cells(
+            batch if index >= row_distance else read_previous_batch(), index - row_distance
+        )
         if len(number_names) > 1 or (cells_above and not any(cells_above)):
             indexes.append(index)
     return indexes
 
 
-def is_number_column(name: str, texts: pa.Array) -> bool:
-    """Returns whether most nonblank `texts` are numbers or dates, and `name` is neither."""
+def get_row_distance(first_batch: pa.RecordBatch) -> int:
+    """Returns 2 if a blank row follows the header and every other row, and otherwise 1."""
+    if len(first_batch) < 3 or any(get_cells(first_batch, 0)):
+        return 1
+    indexes = pa.array(range(0, len(first_batch), 2), pa.int64())
+    return 1 if any(is_blank(each).false_count for each in first_batch.take(indexes).columns) else 2
+
+
+def is_number_column(texts: pa.Array) -> bool:
+    """Returns whether most nonblank `texts` are numbers or dates."""
     number_count: int = match_texts(texts, NUMERIC_CELL.pattern).true_count
-    return not NUMERIC_CELL.fullmatch(name) and 2 * number_count > is_blank(texts).false_count
+    text_count: int = is_blank(texts).false_count
+    return 2 * number_count > text_count
 
 
 def _normalize_cell(text: str) -> str:

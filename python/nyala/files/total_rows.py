@@ -35,8 +35,12 @@ NUMERIC_CELL = re.compile(r"(?:[A-Z]{3}|kr)?\W*\d[\W\d]*(?:E[+-]\d+|[A-Z]{3}|kr)
 # A unit, as in "5 kg" and "3 items", follows a space unless it is an abbreviation.
 UNIT = r"(?: [a-zµ°][a-zA-Z/²³]{0,11}\.?| [A-Z][a-zA-Z]{0,2}|[a-zµ]{1,3})"
 QUANTITY_CELL = re.compile(f"{NUMERIC_CELL.pattern}{UNIT}?")
+# Any other word, as in "5 Pallets" and "5KG", may also be part of an address or a code.
+WORD_UNIT = " ?[A-Za-z\xb0-\u052f/]{1,16}[.]?"
+NUMBER_WITH_WORD = re.compile(f"{NUMERIC_CELL.pattern}(?:{UNIT}|{WORD_UNIT})?")
 # A spreadsheet saves rounded numbers, but adds the exact ones.
 RELATIVE_TOLERANCE = 0.01
+ZERO_SUM_TOLERANCE = 1e-7  # The rounding error of floats that cancel.
 MAX_SUMMED_GROUP_COUNT = 100
 MAX_DECIMAL_COUNT = 6
 # The serial number 3 is also the sum of the two above it.
@@ -79,20 +83,40 @@ def find_candidates(batch: pa.RecordBatch, read_previous_batch: ReadBatch) -> di
         if not (label := next(filter(_is_candidate_label, cells), None)):
             continue
         label_index = cells.index(label)
-        values = cells[label_index + 1 :]
-        if not any(map(QUANTITY_CELL.fullmatch, values)):
+        cells_above = get_cells_above(batch, index, read_previous_batch)
+        quantity_indexes = _find_quantities(cells, cells_above)
+        if max(quantity_indexes, default=0) <= label_index:
             continue
         other_cells = {each: cells[each] for each in range(label_index) if cells[each]} | {
             column_index: cell
-            for column_index, cell in enumerate(values, label_index + 1)
-            if cell.lower() not in PLACEHOLDERS and not QUANTITY_CELL.fullmatch(cell)
+            for column_index, cell in enumerate(cells[label_index + 1 :], label_index + 1)
+            if cell.lower() not in PLACEHOLDERS and column_index not in quantity_indexes
         }
-        cells_above = get_cells_above(batch, index, read_previous_batch)
         if _is_metric_name(cells, cells_above, label):
             continue
         if other_cells.items() <= set(enumerate(cells_above)):
             labels_by_index[index] = label
     return labels_by_index
+
+
+def _find_quantities(cells: list[str], cells_above: list[str]) -> set[int]:
+    """Returns the indexes of the numbers, with any unit. A WORD_UNIT counts if the cell above has
+    it too or is a plain number, or if the row above is blank."""
+
+    def get_unit(cell: str) -> str:
+        return re.sub(r".*\d\W*", "", cell).lower().removesuffix("s").removesuffix("e")
+
+    def is_quantity(cell: str, cell_above: str) -> bool:
+        if QUANTITY_CELL.fullmatch(cell):
+            return True
+        if not NUMBER_WITH_WORD.fullmatch(cell) or not cells_above:
+            return False
+        if not any(cells_above) or NUMERIC_CELL.fullmatch(cell_above):
+            return len(get_unit(cell)) > 1
+        return get_unit(cell) == get_unit(cell_above)
+
+    pairs = itertools.zip_longest(cells, cells_above, fillvalue="")
+    return {index for index, pair in enumerate(pairs) if is_quantity(*pair)}
 
 
 def find_unlabeled_total(
@@ -101,8 +125,8 @@ def find_unlabeled_total(
     all_batches: Iterable[pa.RecordBatch],
 ) -> int | None:
     """Returns the index of a file's last row, if its first cell is blank unlike the one above, and
-    its other cells are blank or the sum of at least two rows above. A row number and a label such
-    as "Total" may stand for that blank cell."""
+    its other cells are blank or the sums of their columns. One of those must be a nonzero sum of
+    at least two rows. A row number and a label such as "Total" may stand for that blank cell."""
     indexes = pc.indices_nonzero(pc.invert(is_blank(_select_first_cells(last_batch))))
     if len(indexes) == 0:
         return None
@@ -110,23 +134,27 @@ def find_unlabeled_total(
     cells = get_cells(last_batch, index)
     if len(cells) > 2 and cells[0].isdigit() and _is_generic(cells[1]):
         cells[:2] = "", ""
-    if (
-        cells[0]
-        or not all(map(NUMERIC_CELL.fullmatch, filter(None, cells)))
-        or next(iter(get_cells_above(last_batch, index, read_previous_batch)), "") == ""
-    ):
+    filled_columns = {each for each, cell in enumerate(cells) if cell.lower() not in PLACEHOLDERS}
+    if cells[0] or not all(NUMBER_WITH_WORD.fullmatch(cells[each]) for each in filled_columns):
+        return None
+    cells_above = (
+        get_cells(last_batch, indexes[-2].as_py())
+        if len(indexes) > 1
+        else get_cells(read_previous_batch(), -1)
+    )
+    if not cells_above or (any(cells_above) and not cells_above[0]):
         return None
     values = _get_rows_before(_parse_numbers(last_batch), index + 1, 1)[0]
     prefix = PrefixSums(0, [ColumnSum()] * len(values))
     for batch in all_batches:
         prefix = _add_rows(prefix, _parse_numbers(batch), 0, len(batch))
-    summed_columns = {
-        number_index // 2
-        for number_index, (value, column) in enumerate(zip(values, prefix.sums, strict=True))
-        if value and column.value_count > 2 and math.isclose(2 * value, column.total)
-    }
-    filled_columns = {column_index for column_index, cell in enumerate(cells) if cell}
-    return index if filled_columns and filled_columns <= summed_columns else None
+    summed_columns, has_several_addends = set(), False
+    for number_index, (value, column) in enumerate(zip(values, prefix.sums, strict=True)):
+        max_error = 0 if value else ZERO_SUM_TOLERANCE
+        if value is not None and math.isclose(2 * value, column.total, abs_tol=max_error):
+            summed_columns.add(number_index // 2)
+            has_several_addends |= value != 0 and column.value_count > 2
+    return index if has_several_addends and filled_columns <= summed_columns else None
 
 
 def confirm_by_layout(
@@ -329,7 +357,7 @@ def _has_spreadsheet_form(cells: list[str], label: str) -> bool:
     return (
         first_cell == label
         and re.fullmatch(SPREADSHEET_LABEL, label, re.IGNORECASE) is not None
-        and all(map(QUANTITY_CELL.fullmatch, values))
+        and all(map(NUMBER_WITH_WORD.fullmatch, values))
     )
 
 
@@ -417,8 +445,8 @@ def _parse_numbers(batch: pa.RecordBatch) -> list[pa.Array]:
     """Returns each column as float64 values twice, once for each decimal separator."""
     columns = []
     for texts in batch.columns:
-        texts = pc.if_else(match_texts(texts, QUANTITY_CELL.pattern), texts, None)
-        texts = pc.replace_substring_regex(texts, rf"{UNIT}\s*$", "")
+        texts = pc.if_else(match_texts(texts, NUMBER_WITH_WORD.pattern), texts, None)
+        texts = pc.replace_substring_regex(texts, rf"(?:{UNIT}|{WORD_UNIT})\s*$", "")
         texts = pc.replace_substring_regex(texts, f"[({MINUS_SIGN}]", "-")
         for separator in ".,":
             digits = pc.replace_substring_regex(texts, rf"[^-\d{separator}]", "")

@@ -48,8 +48,10 @@ FLOAT = "[-\u2212]?(?:{})".format(
 )
 VERSION = r"\d{1,4}(?:\.(?:0|[1-9]\d?))?"
 VERSION_NAME = re.compile(
-    r"Version|(?i:(?<![a-z])(?:version|release|revision|firmware|ver|rev|build|section|chapter)"
-    r"s?(?![a-z]))"
+    r"Version|(?i:(?<![a-z])(?:(?:version|firmware|ver)s?(?![a-z])"
+    # These also qualify other nouns, as in "build_cost".
+    r"|(?<!cross.)(?:release|revision|rev|build|section|chapter)s?"
+    r"(?:[^a-z]+(?:no|nr|num|number|id|code|name|tag|ref|old|new|from|to|min|max))?[^a-z]*$))"
 )
 PADDED_DAY = r"(?:0[1-9]|[12]\d|3[01])"
 PADDED_MONTH = "(?:0[1-9]|1[0-2])"

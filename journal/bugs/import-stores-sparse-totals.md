@@ -1,0 +1,19 @@
+# An import stored more kinds of totals, and a second header below years
+
+**Found by.** An independent model tester. Each was stored with exit status 0 and no notice.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A last row `,11,0`, or one whose column has a single value | Every column needed a nonzero sum of several rows | Every column must be exact, and one must be such a sum. A blank row above, a placeholder or a unit no longer hides the total. |
+| `Total,12 Pallets` and `Total,12KG` | Capitalized units had been excluded for the address in `Total,2 Place` | Any word is a unit if the cell above has it too, is a plain number, or is in a blank row |
+| `Product,Units,Price` below the table `Depot,2025,2026` | A column named by a number was no column of numbers | It is one in the search for another table's header. The search for a repeated header still excludes it. |
+
+The same tester found that `build_cost` and `cross_section` with `10.50` were refused as versions. `build`, `release`, `rev` and the like must now end the name, or
+precede a word such as `no`. A column named only `rev` still asks, since it may be either.
+
+**Rejected.** Accepting every word as a unit rejects `Total,2 Place` below `Shell,1 Strand` again.
+
+**Cost.** `Lima,closed,sold` below `Depot,2025,2026` needs `--repeated-headers keep`, as it does below other names. `Total,12 Items` below `7 Boxes` is still stored.
+
+**Tests.** In `tests/python/test_file_refusals.py`: `test_unlabeled_total_needs_one_sum_of_several_rows`, `test_total_with_the_unit_of_the_row_above_is_no_data`,
+`test_second_header_below_years_stops_the_import` and the last case of `test_plain_list_needs_no_option`.
