@@ -296,6 +296,78 @@ TEST_P(DamagedSurvivorTest, JoinThatALongReadErrorDefeatsChangesNoFile) {
   EXPECT_TRUE(IsFileRetained(damaged_files_[1]));
 }
 
+class RepeatedReadErrorTest : public DamagedSurvivorTest {
+ protected:
+  // A join outlasts its command, so it may have ended before a later one.
+  void RunCommandDuringReadError(bool is_first) {
+    const TabletRecoveryResult result = RecoverTablet(/*max_attempt_count=*/1);
+    EXPECT_TRUE(!is_first || !result.refusal.empty());
+  }
+
+  void ExpectCompleteJoin() {
+    const TabletRecoveryResult result = RecoverTablet();
+    ASSERT_EQ(result.refusal, "");
+    EXPECT_FALSE(result.is_corrupt);
+    EXPECT_TRUE(client().ScanSorted().value() == rows_);
+  }
+
+  // Both survivors are corrupt. Twice, a minute apart, one of them cannot read the rows that the
+  // other one lacks, during a command and for `extra_duration` after it.
+  void CheckJoinAfterTwoReadErrors(size_t survivor_index, Duration extra_duration) {
+    constexpr uint64_t kDamagedOffsets[] = {50'000, 150'000};
+    LoseMajority(/*replication_factor=*/5);
+    for (const size_t index : {0, 1}) DamageExtent(survivors_[index], kDamagedOffsets[index]);
+    for (int error_index = 0; error_index < 2; ++error_index) {
+      world().RunFor(60s);
+      MakeByteUnreadable(survivors_[survivor_index], kDamagedOffsets[1 - survivor_index]);
+      RunCommandDuringReadError(/*is_first=*/error_index == 0);
+      world().RunFor(extra_duration);
+      GetNode(survivors_[survivor_index]).disk().SetReadFault(nullptr);
+    }
+    ExpectCompleteJoin();
+  }
+
+  // One survivor has an unreadable block for good, and twice fails every read of an extent. The
+  // other one has a checksum mismatch in other rows.
+  void CheckJoinBesideAPersistentReadError(size_t survivor_index) {
+    LoseMajority(/*replication_factor=*/5);
+    DamageExtent(survivors_[1 - survivor_index], 50'000);
+    for (const Duration delay : {60s, 0s}) {
+      MakeExtentsUnreadable(survivors_[survivor_index]);
+      RunCommandDuringReadError(/*is_first=*/delay != 0s);
+      MakeByteUnreadable(survivors_[survivor_index], 150'000);
+      world().RunFor(delay);
+    }
+    ExpectCompleteJoin();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Layouts, RepeatedReadErrorTest, testing::Values(Layout::kDefault));
+
+TEST_P(RepeatedReadErrorTest, JoinOutlastsTwoReadErrorsOnTheFirstSurvivor) {
+  CheckJoinAfterTwoReadErrors(/*survivor_index=*/0, /*extra_duration=*/0s);
+}
+
+TEST_P(RepeatedReadErrorTest, JoinOutlastsTwoReadErrorsOnTheSecondSurvivor) {
+  CheckJoinAfterTwoReadErrors(/*survivor_index=*/1, /*extra_duration=*/0s);
+}
+
+TEST_P(RepeatedReadErrorTest, JoinOutlastsTwoLongReadErrorsOnTheFirstSurvivor) {
+  CheckJoinAfterTwoReadErrors(/*survivor_index=*/0, /*extra_duration=*/40s);
+}
+
+TEST_P(RepeatedReadErrorTest, JoinOutlastsTwoLongReadErrorsOnTheSecondSurvivor) {
+  CheckJoinAfterTwoReadErrors(/*survivor_index=*/1, /*extra_duration=*/40s);
+}
+
+TEST_P(RepeatedReadErrorTest, JoinOutlastsAReadErrorBesideAPersistentOneOnTheFirstSurvivor) {
+  CheckJoinBesideAPersistentReadError(/*survivor_index=*/0);
+}
+
+TEST_P(RepeatedReadErrorTest, JoinOutlastsAReadErrorBesideAPersistentOneOnTheSecondSurvivor) {
+  CheckJoinBesideAPersistentReadError(/*survivor_index=*/1);
+}
+
 TEST_P(DamagedSurvivorTest, UnreadableBlocksOfASurvivorShareOneTimeout) {
   LoseMajority(/*replication_factor=*/5);
   for (const std::string& address : survivors_) {

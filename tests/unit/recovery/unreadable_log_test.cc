@@ -324,6 +324,21 @@ TEST_F(UnreadableLogTest, RecoveryDoesNotWaitForUnreadableEntriesThatACandidateH
   ExpectRows("events", MakePairs(0, 3000));
 }
 
+// The election entry that follows the unreadable ones is only in the damaged log.
+TEST_F(UnreadableLogTest, CandidateThatLedKeepsTheRowsOfUnreadableEntries) {
+  CreateTablet("events", 3);
+  std::iter_swap(addresses_.begin() + 1, std::ranges::find(addresses_, LocateId(0).leader_address));
+  AppendReadableRecords();
+  FailReadsOfRecords(
+      [&] { ASSERT_THAT(client().Write(Operation::kInsert, MakePairs(10, 3000)), IsOk()); });
+  world().RunFor(3s);
+  ASSERT_EQ(LocateId(0).leader_address, addresses_[1]);
+  GetNode(addresses_[1]).Crash(CrashKind::kKill);
+  LoseMajority();
+  EXPECT_EQ(RecoverWithLoss(2), "");
+  ExpectRows("events", MakePairs(0, 3000));
+}
+
 TEST_F(UnreadableLogTest, CorruptSoleSurvivorWithAnUnreadableLogKeepsTheReadableRows) {
   LoseAllButACorruptSurvivor();
   ASSERT_EQ(RecoverWithLoss(2), "");

@@ -207,6 +207,19 @@ TEST(WitnessSelectionTest, RecognizesAMachineUnderSeveralHostNames) {
                                     testing::Field(&WitnessCandidate::address, "t3:1")));
 }
 
+TEST(WitnessSelectionTest, TakesOneOfTheHostNamesOfEachOfThreeOtherMachines) {
+  const std::vector<WitnessCandidate> selected = SelectWitnesses(
+      {.address = "t1:1", .machine_id = "one"},
+      {{.server_id = ServerId(1), .address = "m2:1", .machine_id = "two", .is_master = true},
+       {.server_id = ServerId(2), .address = "t2:1", .machine_id = "two"},
+       {.server_id = ServerId(3), .address = "t3:1", .machine_id = "three"},
+       {.server_id = ServerId(4), .address = "t4:1", .machine_id = "four"}},
+      {"t2:1", "t3:1"});
+  EXPECT_THAT(selected, ElementsAre(testing::Field(&WitnessCandidate::address, "t2:1"),
+                                    testing::Field(&WitnessCandidate::address, "t3:1"),
+                                    testing::Field(&WitnessCandidate::address, "t4:1")));
+}
+
 TEST(WitnessSelectionTest, KeepsASilentWitnessOnlyWhereTooFewOthersRemain) {
   std::vector<WitnessCandidate> candidates = {
       {.address = "b:1", .is_witness = true, .failure_duration = 10s},
