@@ -132,9 +132,10 @@ class NyalaDataSourceTest {
     return Map.of("masters", CLUSTER.getMasters(), "table", table);
   }
 
-  /** With the check of retries, the driver would refuse a late write before a tablet does. */
-  private static Map<String, String> getFencingOptions(String table) {
-    return Map.of("masters", CLUSTER.getMasters(), "table", table, "checkRetries", "false");
+  /** With {@code checksRetries}, the driver refuses a late write before a tablet does. */
+  private static Map<String, String> getFencingOptions(String table, boolean checksRetries) {
+    return Map.of(
+        "masters", CLUSTER.getMasters(), "table", table, "checkRetries", "" + checksRetries);
   }
 
   private static DataFrameReader prepareRead(String table) {
@@ -789,11 +790,13 @@ class NyalaDataSourceTest {
     }
   }
 
-  @Test
-  void retriedTaskFencesItsFirstAttempt() {
-    final Table table = createView("fenced", "--column amount:int64");
-    StructType rowType = spark.table("fenced").schema();
-    NyalaWrite write = buildWrite(rowType, getFencingOptions("fenced"));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retriedTaskFencesItsFirstAttempt(boolean checksRetries) {
+    String name = "fenced_" + checksRetries;
+    final Table table = createView(name, "--column amount:int64");
+    StructType rowType = spark.table(name).schema();
+    NyalaWrite write = buildWrite(rowType, getFencingOptions(name, checksRetries));
     DataWriterFactory factory = write.createBatchWriterFactory(() -> 1);
     ForeachPartitionFunction<Long> runTask =
         ids -> {
@@ -833,8 +836,9 @@ class NyalaDataSourceTest {
   }
 
   /** Returns a write without a name whose task has an unsent row with the ID 1. */
-  private NyalaWrite startUnnamedWrite(String name) {
-    NyalaWrite write = buildWrite(spark.table(name).schema(), getFencingOptions(name));
+  private NyalaWrite startUnnamedWrite(String name, boolean checksRetries) {
+    NyalaWrite write =
+        buildWrite(spark.table(name).schema(), getFencingOptions(name, checksRetries));
     DataWriterFactory factory = write.createBatchWriterFactory(() -> 1);
     ForeachPartitionFunction<Long> bufferRow =
         ids -> {
@@ -847,11 +851,12 @@ class NyalaDataSourceTest {
 
   /** After a success, the late write is that of a superseded stage attempt. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void lateWriteOfEndedJobDoesNotOverwriteLaterJob(boolean hasSucceeded) throws Exception {
-    String name = "ended_" + hasSucceeded;
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void lateWriteOfEndedJobDoesNotOverwriteLaterJob(boolean hasSucceeded, boolean checksRetries)
+      throws Exception {
+    String name = "ended_" + hasSucceeded + "_" + checksRetries;
     final Table table = createView(name, "--column amount:int64");
-    NyalaWrite write = startUnnamedWrite(name);
+    NyalaWrite write = startUnnamedWrite(name, checksRetries);
     if (hasSucceeded) {
       write.commit(null);
     } else {
@@ -864,11 +869,13 @@ class NyalaDataSourceTest {
     assertThat(table.getRow(1).orElseThrow()).containsEntry("amount", 7L);
   }
 
-  @Test
-  void runningJobContinuesAfterLaterJob() throws Exception {
-    final Table table = createView("concurrent", "--column amount:int64");
-    final NyalaWrite write = startUnnamedWrite("concurrent");
-    spark.sql("INSERT INTO concurrent VALUES (1, 7)");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runningJobContinuesAfterLaterJob(boolean checksRetries) throws Exception {
+    String name = "concurrent_" + checksRetries;
+    final Table table = createView(name, "--column amount:int64");
+    final NyalaWrite write = startUnnamedWrite(name, checksRetries);
+    spark.sql("INSERT INTO " + name + " VALUES (1, 7)");
     try (DataWriter<InternalRow> writer = ABANDONED_WRITER.get()) {
       for (long id = 2; id <= 200_000; id++) {
         writer.write(new GenericInternalRow(new Object[] {id % 1000 + 2, id}));
@@ -877,7 +884,7 @@ class NyalaDataSourceTest {
     }
     write.commit(null);
     assertThat(table.getRow(1).orElseThrow()).containsEntry("amount", -1L);
-    assertThat(spark.sql("SELECT id FROM concurrent WHERE amount > 199000").count())
+    assertThat(spark.sql("SELECT id FROM " + name + " WHERE amount > 199000").count())
         .isEqualTo(1000);
   }
 
@@ -943,6 +950,31 @@ class NyalaDataSourceTest {
     } else {
       assertThatThrownBy(write::save).hasStackTraceContaining("may have rows of both");
     }
+  }
+
+  /** An expected failure: see journal/bugs/spark-retry-writes-other-rows.md. */
+  @Test
+  void knownIssueRetryThatLacksOneUnsampledKeyLeavesItsRow() {
+    final Table table = createView("unsampled", "--column amount:int64");
+    NyalaWrite write = buildWrite(spark.table("unsampled").schema(), getOptions("unsampled"));
+    DataWriterFactory factory = write.createBatchWriterFactory(() -> 1);
+    ForeachPartitionFunction<Long> runTask =
+        ids -> {
+          long attemptNumber = TaskContext.get().attemptNumber();
+          try (DataWriter<InternalRow> writer = factory.createWriter(0, attemptNumber)) {
+            for (long id = attemptNumber; id < 10_000; id++) {
+              writer.write(new GenericInternalRow(new Object[] {id, attemptNumber}));
+            }
+            writer.commit();
+          }
+          if (attemptNumber == 0) {
+            throw new IllegalStateException("injected failure");
+          }
+        };
+    spark.range(0, 1, 1, 1).foreachPartition(runTask); // Not a failure of the job.
+    write.commit(null);
+    assertThat(table.getRow(0).orElseThrow()).containsEntry("amount", 0L);
+    assertThat(table.getRow(1).orElseThrow()).containsEntry("amount", 1L);
   }
 
   @Test
