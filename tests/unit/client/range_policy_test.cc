@@ -212,6 +212,30 @@ TEST_F(ClockJumpTest, SmallJumpIsAdoptedAtAnEighthOfTheElapsedTime) {
   EXPECT_GE(GetExpiryDelay(), -2s);
 }
 
+// This and the next are expected failures: see journal/decisions/expiry-clocks.md.
+TEST_F(ClockJumpTest, KnownIssueSmallJumpThatLastsDropsARangeEarly) {
+  CreateRollingTable();
+  // A jump of over two intervals would leave a gap, which GetExpiryDelay() cannot tell from a drop.
+  SetAllSkews(18s);
+  world().RunFor(3min);
+  ASSERT_GE(GetExpiryDelay(), -18s);
+  const bool is_dropped_early = GetExpiryDelay() < 0s;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_dropped_early), "is_dropped_early");
+}
+
+TEST_F(ClockJumpTest, KnownIssueRetentionThatIsSetDuringAJumpDropsARangeEarly) {
+  CreateRollingTable();
+  ASSERT_THAT(client().AlterTable({.rolling_ranges = {{kInterval}}}), IsOk());
+  SetAllSkews(2min);
+  world().RunFor(5s);
+  ASSERT_GE(GetExpiryDelay(), 0s);
+  ASSERT_THAT(client().AlterTable({.rolling_ranges = {{kInterval, kRetention}}}), IsOk());
+  world().RunFor(5s);
+  // The adoption of a jump explains at most an eighth of those 10 s.
+  const bool is_dropped_early = GetExpiryDelay() < -2s;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_dropped_early), "is_dropped_early");
+}
+
 TEST_F(ClockJumpTest, ExpiryCatchesUpAfterAShortDowntime) {
   CreateRollingTable();
   RestartServers(20s);

@@ -1,5 +1,8 @@
 // DDL requests that are resent after the catalog has evicted their outcome.
+#include "gtest/gtest-spi.h"
 #include "master/catalog/catalog.h"
+#include "proto/master.pb.h"
+#include "rpc/rpc_client.h"
 #include "unit/client/simulated_cluster_fixture.h"
 
 namespace nyala::client {
@@ -70,6 +73,36 @@ TEST_F(ResentDdlTest, RequestWithAKeptOutcomeGetsIt) {
   world().network().Heal();
   EXPECT_THAT(outcome_.Await(world()), IsOk());
   EXPECT_EQ(OpenOtherClient().GetAmount(1), 1);
+}
+
+// An expected failure: a client of release 0.5.0 sets no `issue_timestamp`.
+TEST_F(ResentDdlTest, KnownIssueDropWithoutATimestampTakesEffectAgain) {
+  simulation::SimulatedNode& node = world().AddNode("previous-client");
+  rpc::RpcClient& rpc_client = node.Own(rpc::RpcClient::Create(node.runtime()));
+  proto::DropTableRequest request;
+  request.set_request_id(7);
+  request.set_name("events");
+  // Only the leader executes it.
+  const auto send_to_all_masters = [&] {
+    for (const std::string& address : master_addresses()) {
+      const Pending<bool> completion;
+      rpc_client.Call<proto::DropTableResponse>(
+          {.address = address, .timeout = 60s}, proto::METHOD_DROP_TABLE, request, {},
+          [on_done = completion.MakeCallback()](const auto& reply) {
+            if (!reply.ok() || reply->is_last) on_done(true);
+          });
+      completion.Await(world());
+    }
+  };
+  send_to_all_masters();
+  CreateTable(DefineHashTable(), {{1, 1}});
+  send_to_all_masters();
+  ASSERT_THAT(AddClient().OpenTable(), IsOk());
+
+  EvictOutcomes();
+  send_to_all_masters();
+  const bool is_table_dropped = absl::IsNotFound(AddClient().OpenTable());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_table_dropped), "is_table_dropped");
 }
 
 }  // namespace

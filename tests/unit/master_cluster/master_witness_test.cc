@@ -1,5 +1,6 @@
 // Masters as witnesses.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -157,6 +158,67 @@ TEST(MasterWitnessTest, RemovalThatWouldTakeTheWitnessQuorumOfASilentTabletServe
   for (const proto::TabletLocation& location : cluster.ListLocations(table)) {
     EXPECT_NE(cluster.FindLeader(TabletId(location.tablet_id())), nullptr) << location.tablet_id();
   }
+}
+
+// This and the next are expected failures: see journal/bugs/down-server-keeps-removed-witnesses.md.
+TEST(MasterWitnessTest, KnownIssueMasterThatWasDownWaitsForOneThatWasStoppedBeforeItsRemoval) {
+  TestCluster cluster(4);
+  cluster.InitializeCluster();
+  cluster.world.RunFor(4s);
+  TestServer& restarted_master = cluster.masters[2];
+  restarted_master.node.Crash(CrashKind::kKill);
+  ASSERT_NO_FATAL_FAILURE(ReplaceMaster(cluster, cluster.masters[0]));
+  cluster.masters[0].node.Crash(CrashKind::kKill);
+  // With two more masters, three of five remain without the stopped one.
+  proto::ChangeMastersRequest request;
+  for (int count = 0; count < 2; ++count) {
+    request.set_add_address(cluster.AddMaster().GetAddress());
+    cluster.world.RunFor(2s);
+    ASSERT_TRUE(ChangeMasters(cluster, request));
+  }
+  cluster.world.RunFor(5s);
+  cluster.masters[1].node.Crash(CrashKind::kKill);
+  cluster.world.RunFor(10s);
+  request.set_remove_address(cluster.masters[1].GetAddress());
+  ASSERT_TRUE(ChangeMasters(cluster, request));
+
+  restarted_master.node.Start();
+  const auto is_active = [&] { return restarted_master.GetHost().IsActive(); };
+  const bool has_started = cluster.world.RunUntil(is_active, 30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_started), "has_started");
+  cluster.masters[0].node.Start();
+  EXPECT_TRUE(cluster.world.RunUntil(is_active, 10s));
+}
+
+TEST(MasterWitnessTest, KnownIssueTabletServerThatWasDownKeepsStoppedMastersAsWitnesses) {
+  TestCluster cluster(3);
+  cluster.InitializeCluster();
+  const auto locations =
+      cluster.ListLocations(cluster.CreateTable(MakeCreateRequest("a", 6)).value());
+  const auto have_leaders = [&] {
+    return std::ranges::all_of(locations, [&](const proto::TabletLocation& location) {
+      return cluster.FindLeader(TabletId(location.tablet_id())) != nullptr;
+    });
+  };
+  cluster.world.RunFor(4s);
+  cluster.tservers[2].node.Crash(CrashKind::kKill);
+  for (const int index : {0, 1, 2}) {
+    proto::ChangeMastersRequest request;
+    request.set_add_address(cluster.AddMaster().GetAddress());
+    cluster.world.RunFor(2s);
+    ASSERT_TRUE(ChangeMasters(cluster, request));
+    cluster.masters[index].node.Crash(CrashKind::kKill);
+    cluster.world.RunFor(10s);
+    request.set_remove_address(cluster.masters[index].GetAddress());
+    ASSERT_TRUE(ChangeMasters(cluster, request));
+  }
+  cluster.tservers[2].node.Start();
+  cluster.world.RunFor(20s);
+  ASSERT_TRUE(have_leaders());
+
+  cluster.tservers[0].node.Crash(CrashKind::kKill);
+  cluster.world.RunFor(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(have_leaders()), "have_leaders");
 }
 
 TEST(MasterWitnessTest, ServerThatIsDeclaredLostPreventsNoRemoval) {

@@ -317,6 +317,21 @@ TEST_F(ThreeServerRecoveryTest, OmittedTabletNeitherServesAfterARestartNorReturn
   EXPECT_TRUE(absl::IsNotFound(ScanByName("recovered_1").status()));
 }
 
+// An expected failure: see journal/bugs/lost-servers-acknowledge-writes.md.
+TEST_F(ThreeServerRecoveryTest, KnownIssueNamedServersBehindAPartitionAcknowledgeAWrite) {
+  const DiskImage backup = BackUpMaster();
+  CreateTable(DefineHashTable(2));
+  TestClient& writer = OpenOtherClient();
+  ASSERT_THAT(writer.Write(Operation::kUpsert, {{1, 1}}), IsOk());
+  world().network().Partition({"tserver0", "tserver1", "tserver2", writer.name()});
+  RecoverFromBackup(backup, {"tserver0:7051", "tserver1:7051", "tserver2:7051"});
+  const bool is_acknowledged = writer.Write(Operation::kUpsert, {{1, 2}}, 5s).status.ok();
+  world().network().Heal();
+  world().RunFor(10s);
+  ASSERT_TRUE(absl::IsNotFound(ScanByName("recovered_1").status()));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_acknowledged), "is_acknowledged");
+}
+
 // The range [200, 300) is added after the copy, and is the only one on its server.
 class UnfinishedAlterationTest : public MasterRecoveryTest {
  protected:
@@ -716,13 +731,41 @@ class SixServerRecoveryTest : public MasterRecoveryTest {
   SixServerRecoveryTest() : MasterRecoveryTest(6) {}
 };
 
+// An expected failure: see journal/bugs/lost-servers-acknowledge-writes.md.
+TEST_F(SixServerRecoveryTest, KnownIssueServersThatAForcedRecoveryNamedAcknowledgeAWrite) {
+  TableDefinition definition = DefineHashTable(0);
+  definition.hash_columns.clear();
+  CreateTable(definition);
+  TestClient& writer = OpenOtherClient();
+  ASSERT_THAT(writer.Write(Operation::kUpsert, {{1, 1}}), IsOk());
+  // Two voters, and enough other servers for a quorum of their witnesses.
+  const Names voter_addresses = LocateId(1).voter_addresses;
+  Names lost_addresses = {voter_addresses[0], voter_addresses[1]};
+  for (const auto& server : client().CheckCluster().status.tservers) {
+    if (lost_addresses.size() < 4 && std::ranges::count(voter_addresses, server.address) == 0) {
+      lost_addresses.push_back(server.address);
+    }
+  }
+  Names names = {writer.name()};
+  for (const std::string& address : lost_addresses) names.push_back(GetNode(address).name());
+  world().network().Partition(names);
+  world().RunFor(10s);
+  ASSERT_EQ(DeclareLost(lost_addresses).value().at(0).refusal, "");
+  const bool is_acknowledged = writer.Write(Operation::kUpsert, {{1, 2}}, 5s).status.ok();
+  world().network().Heal();
+  world().RunFor(10s);
+  ASSERT_EQ(OpenOtherClient().GetAmount(1), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_acknowledged), "is_acknowledged");
+}
+
 // A server is down during a drop, and two others are lost with the masters.
 class MissedDropTest : public SixServerRecoveryTest {
  protected:
   // Returns the servers to name.
-  Names DropRangeAndLoseServers(int64_t first_id, const Names& retired_addresses) {
+  Names DropRangeAndLoseServers(int64_t first_id, const Names& retired_addresses,
+                                uint32_t bucket_count = 30) {
     TableDefinition definition = DefineRangeTable();
-    definition.hash_bucket_count = 30;
+    definition.hash_bucket_count = bucket_count;
     CreateTable(definition, MakePairs(0, 200));
     const DiskImage backup = BackUpMaster();
     for (const std::string& address : retired_addresses) {
@@ -759,6 +802,18 @@ TEST_F(MissedDropTest, RecordOfTheDropCountsBesideThreeLostServers) {
 TEST_F(MissedDropTest, RangeThatMayHaveMovedNeedsTheNameOfItsTable) {
   EXPECT_THAT(RunRecovery(DropRangeAndLoseServers(0, {"tserver5:7051"})),
               HasError(absl::StatusCode::kFailedPrecondition, "table-1 (table 'events')"));
+}
+
+// An expected failure: see journal/bugs/master-recovery-misreads-deleted-buckets.md.
+TEST_F(MissedDropTest, KnownIssueRangeWhoseOtherServersAreAllLostReturnsWithItsRows) {
+  const Names lost_addresses = DropRangeAndLoseServers(0, {}, /*bucket_count=*/1);
+  RecoverMasters(lost_addresses);
+  world().RunFor(5s);
+  ASSERT_THAT(DeclareLost(lost_addresses), IsOk());
+  const Pairs rows = ScanByName("events").value();
+  ASSERT_THAT(rows, testing::IsSupersetOf(MakePairs(100, 200)));
+  const size_t row_count = rows.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 100), "row_count");
 }
 
 // The parameter is the bucket count.

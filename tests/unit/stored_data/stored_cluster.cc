@@ -18,6 +18,8 @@ constexpr Duration kLoadedClockSkew = 5min;
 
 std::string GetAddress(const std::string& node_name) { return node_name + ":7051"; }
 
+}  // namespace
+
 simulation::DiskImage LoadDiskImage(const fs::path& directory) {
   simulation::DiskImage image;
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(directory)) {
@@ -28,8 +30,6 @@ simulation::DiskImage LoadDiskImage(const fs::path& directory) {
   }
   return image;
 }
-
-}  // namespace
 
 StoredCluster::StoredCluster() : world_(/*seed=*/1) {
   StartNodes(std::nullopt);

@@ -13,6 +13,9 @@
 
 namespace nyala::client {
 
+// Reads one server's subdirectory of those that StoredCluster::SaveDirectories() wrote.
+simulation::DiskImage LoadDiskImage(const std::filesystem::path& directory);
+
 // Three masters and three tablet servers. Their limits are small, so that their files are.
 class StoredCluster {
  public:

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "absl/strings/str_cat.h"
+#include "gtest/gtest-spi.h"
 #include "proto/tserver_write.pb.h"
 #include "unit/schema/row_builder.h"
 #include "unit/stored_data/stored_cluster.h"
@@ -282,6 +283,44 @@ TEST(StoredDataTest, OpensEveryRelease) {
   for (const fs::directory_entry& release : fs::directory_iterator(RELEASES_DIRECTORY)) {
     CheckCluster(release.path());
   }
+}
+
+// The cluster stays at feature level 4, at which no leader master skips IDs.
+class UnfinalizedClusterTest : public SimulatedClusterFixture {
+ protected:
+  UnfinalizedClusterTest() : SimulatedClusterFixture(/*tserver_count=*/3, /*seed=*/2) {}
+
+  void SetUp() override {
+    StartServers();
+    RestoreDisks();
+    AddClient();
+  }
+
+  void RestoreDisks() {
+    const fs::path directory = fs::path(RELEASES_DIRECTORY) / "0.5.0";
+    const auto names = {"master0", "master1", "master2", "tserver0", "tserver1", "tserver2"};
+    for (const char* name : names) GetNode(name).Crash(simulation::CrashKind::kKill);
+    for (const char* name : names) {
+      GetNode(name).disk().RestoreImage(LoadDiskImage(directory / name));
+      GetNode(name).clock().SetWallSkew(5min);
+      GetNode(name).Start();
+    }
+    world().RunFor(20s);
+  }
+};
+
+// An expected failure: see journal/bugs/restored-catalog-reuses-ids.md.
+TEST_F(UnfinalizedClusterTest, KnownIssueClientOfAnUndoneTableReadsAnotherOne) {
+  TestClient& stale_client = AddClient();
+  ASSERT_THAT(stale_client.CreateTable(DefineHashTable(2)), IsOk());
+  ASSERT_THAT(stale_client.Write(Operation::kInsert, MakePairs(0, 10, 1)), IsOk());
+  RestoreDisks();
+  TableDefinition definition = DefineHashTable(2);
+  definition.name = "other";
+  CreateTable(definition, MakePairs(0, 10, 7));
+  const absl::StatusOr<Pairs> rows = stale_client.ScanSorted();
+  const bool reads_other_table = rows.ok() && *rows == MakePairs(0, 10, 7);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(reads_other_table), "reads_other_table");
 }
 
 // Keeps its files if $NYALA_STORED_DATA_OUTPUT names a directory for them.
