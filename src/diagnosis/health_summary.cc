@@ -97,8 +97,10 @@ constexpr std::array<KindDescription, kFindingKindCount> kDescriptions = {{
      "--roll-retention never`, and set the retention again; that drops the expired ranges."},
     {"certificate_expiring", kWarning, kCertificateStep},
     {"quarantined_data", kWarning,
-     "Read the cause in its log, and check the disk. Delete any `discarded-*` directory that "
-     "remains once the cluster is repaired."},
+     "Read the cause in its log, and check the disk. A `discarded-*` directory that remains after "
+     "the "
+     "repair may have the only copy of rows that a recovery has omitted. If any are missing, run "
+     "`nyala replica export`. Then delete it."},
     {"retained_data", kWarning,
      "If a rebuilt tablet lacks rows, run `nyala replica export` on each `retained-*` directory in "
      "the server's data directory. Then delete it with `nyala replica delete`."},

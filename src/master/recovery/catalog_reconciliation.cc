@@ -117,7 +117,8 @@ class Reconciler {
           "some tables lack tablets that were created or moved after the copy. Those were on lost "
           "servers, or are on a tablet server that no other server knows. Start every server that "
           "has its disk, or add each of these names to --lost, which replaces those tablets by "
-          "empty ones. If their range was dropped after the copy, then drop it again:\n  ",
+          "empty ones. If a server has quarantined them, 'nyala replica export' gives their rows. "
+          "If their range was dropped after the copy, then drop it again:\n  ",
           absl::StrJoin(unconfirmed_losses_, "\n  ")));
     }
     snapshot.set_next_table_id(ComputeUnusedNumber(snapshot.next_table_id()));
@@ -609,11 +610,33 @@ class Reconciler {
     }
     for (const TabletId id : decided_ids) invert_range(id.value(), id.value() + 1);
     snapshot.mutable_unknown_tablet_id_bounds()->Assign(bounds.begin(), bounds.end());
+    ReportOmittedQuarantinedTablets(decided_ids);
     if (orphan_count == 0) return;
     result_.findings.push_back(absl::StrFormat(
         "%d tablets, %d of them with rows, remain from a drop, an unfinished operation or an "
         "earlier recovery; they belong to no table, stop serving, and stay on their servers",
         orphan_count, nonempty_orphan_count));
+  }
+
+  // A quarantine does not describe the table or the range of a replica, so a tablet that neither
+  // the copy nor a serving replica knows cannot be adopted.
+  void ReportOmittedQuarantinedTablets(std::set<TabletId> known_ids) {
+    constexpr size_t kMaxListedIdCount = 100;
+    for (const auto& [table_id, tablets] : inventory_.tables) {
+      for (const auto& [id, tablet] : tablets) known_ids.insert(id);
+    }
+    std::vector<uint64_t> ids;
+    for (const auto& [id, configuration] : inventory_.quarantined_configurations) {
+      if (IsUncertain(id) && !known_ids.contains(id)) ids.push_back(id.value());
+    }
+    if (ids.empty()) return;
+    const size_t omitted_count = ids.size();
+    ids.resize(std::min(omitted_count, kMaxListedIdCount));
+    result_.findings.push_back(absl::StrFormat(
+        "%d tablets that were created after the copy exist only in quarantines, and are not in the "
+        "new catalog (IDs %s%s); unless they were dropped, get their rows with 'nyala replica "
+        "export' before you delete a discarded-* directory",
+        omitted_count, absl::StrJoin(ids, ", "), omitted_count > ids.size() ? " and others" : ""));
   }
 
   // A client may have seen an alteration that reached no tablet, and that has added up to

@@ -70,6 +70,9 @@ class CatalogReconciliationTest : public ::testing::Test {
       output.set_is_sealed(tablet.is_sealed);
       *output.mutable_configuration() = ToProto(copy_.GetConfiguration(TabletId(2)));
     }
+    proto::QuarantinedDirectory& directory = *response.add_quarantined_directories();
+    directory.set_cluster_id(1);
+    for (const uint64_t id : quarantined_ids_) directory.add_replicas()->set_tablet_id(id);
     TabletInventory inventory;
     inventory.lost_names = lost_names_;
     if (lost_names_.contains("4")) {
@@ -84,6 +87,7 @@ class CatalogReconciliationTest : public ::testing::Test {
     const auto reconciled = ReconcileCatalog(copy_.catalog, inventory, kRecoveryTimestamp,
                                              /*first_unused_number=*/1000);
     NYALA_RETURN_IF_ERROR(reconciled.status());
+    findings_ = reconciled->findings;
     return result_.RestoreSnapshot(reconciled->snapshot.SerializeAsString());
   }
 
@@ -97,6 +101,8 @@ class CatalogReconciliationTest : public ::testing::Test {
   }
 
   std::set<std::string> lost_names_;
+  std::vector<uint64_t> quarantined_ids_;
+  std::vector<std::string> findings_;
   ClusterModel copy_;
   ClusterModel result_model_;
   Catalog& result_ = result_model_.catalog;
@@ -133,6 +139,17 @@ TEST_F(CatalogReconciliationTest, StandbyWithoutReportedTabletsKeepsItsSchemaVer
   EXPECT_TRUE(result_.GetTable(table_id).info.standby().is_damaged());
   EXPECT_EQ(result_.GetTable(table_id).info.schema(),
             copy_.catalog.GetTable(table_id).info.schema());
+}
+
+TEST_F(CatalogReconciliationTest, NamesNewTabletsThatOnlyAQuarantineHas) {
+  quarantined_ids_ = {2, 4};
+  Reconcile({{.id = 4}, {.id = 5, .bucket = 1}});
+  EXPECT_THAT(findings_, testing::Each(testing::Not(testing::HasSubstr("quarantine"))));
+
+  quarantined_ids_ = {2, 4, 6, 7};
+  Reconcile({{.id = 4}, {.id = 5, .bucket = 1}});
+  EXPECT_THAT(findings_, testing::Contains(testing::HasSubstr(
+                             "only in quarantines, and are not in the new catalog (IDs 6, 7)")));
 }
 
 TEST_F(CatalogReconciliationTest, UncommittedPlacementsClaimNoTabletOfAnotherTable) {
