@@ -29,3 +29,7 @@ The tests are `RoundTripSampleTest` and `DistantNewClusterTest`; without the sec
 **Remaining.** At 2 s, a new simulated cluster was to create a table, lose a server, and then write and read. 4 of 20 seeds still failed, against 9 without the first
 change: two creations and two gets timed out, for causes that were not traced. At 2.4 s, three of four creations failed. `VeryDistantLinkTest` stays an expected failure.
 Real servers elected no leader at 1.8 s before these changes, and were not tried again.
+
+An independent model tester then showed that the probe's timeout stays at 1 s on a server with one near neighbor, such as a master on its machine: each answer of that neighbor resets it.
+With a round trip of 1.2 s that server lacks witnesses, and with 0.8 s it has them. Raising the timeout for any silent candidate would delay each change of witnesses by up to 8 s
+after a plain failure, so it stays open. `DistantNewClusterTest.ServerWithOneNearNeighborChoosesFiveWitnesses` is the expected failure.

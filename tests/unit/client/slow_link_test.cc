@@ -1,5 +1,6 @@
 // Clients and servers whose links have a long round trip or little bandwidth.
 #include <numeric>
+#include <set>
 
 #include "unit/client/simulated_cluster_fixture.h"
 
@@ -70,23 +71,39 @@ TEST_P(VeryDistantLinkTest, DistantServersFormACluster) {
 class DistantNewClusterTest : public SimulatedClusterFixture {
  protected:
   void SetUp() override { StartServers(); }
+
+  // Delays every link, except those among `near_names`.
+  void InitializeDistantCluster(const std::set<std::string>& near_names = {}) {
+    TestClient& admin = AddClient();
+    for (const auto& source : world().nodes()) {
+      for (const auto& target : world().nodes()) {
+        if (source == target ||
+            (near_names.contains(source->name()) && near_names.contains(target->name()))) {
+          continue;
+        }
+        world().network().SetLinkImpairment(source->name(), target->name(), {.delay = 600ms});
+      }
+    }
+    ASSERT_THAT(admin.Run<absl::StatusOr<uint64_t>>(
+                    [&](auto on_done) { admin.core().InitializeCluster(2min, on_done); }),
+                IsOk());
+    world().RunFor(1min);
+  }
 };
 
 TEST_F(DistantNewClusterTest, ServersChooseFiveWitnesses) {
-  TestClient& admin = AddClient();
-  for (const auto& source : world().nodes()) {
-    for (const auto& target : world().nodes()) {
-      if (source == target) continue;
-      world().network().SetLinkImpairment(source->name(), target->name(), {.delay = 600ms});
-    }
-  }
-  ASSERT_THAT(admin.Run<absl::StatusOr<uint64_t>>(
-                  [&](auto on_done) { admin.core().InitializeCluster(2min, on_done); }),
-              IsOk());
-  world().RunFor(1min);
+  ASSERT_NO_FATAL_FAILURE(InitializeDistantCluster());
   for (const char* name : {"master0", "tserver0"}) {
     EXPECT_EQ(GetNode(name).metrics().GetMetric("witnesses").value(), 5) << name;
   }
+}
+
+// An expected failure: it is skipped while the known issue shows.
+TEST_F(DistantNewClusterTest, ServerWithOneNearNeighborChoosesFiveWitnesses) {
+  ASSERT_NO_FATAL_FAILURE(InitializeDistantCluster({"master0", "tserver0"}));
+  EXPECT_EQ(GetNode("tserver1").metrics().GetMetric("witnesses").value(), 5);
+  const auto witness_count = GetNode("tserver0").metrics().GetMetric("witnesses").value();
+  if (witness_count < 5) GTEST_SKIP() << "known issue: " << witness_count << " witnesses";
 }
 
 class SlowLinkTest : public SimulatedClusterFixture {
