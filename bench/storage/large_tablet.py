@@ -23,6 +23,16 @@ REPAIR_TIMEOUT_SECONDS = 240
 MAX_EXTRA_ROW_COUNT = 200_000_000
 
 
+def wait_for_leader(shipments: Shipments) -> str:
+    """Returns the address of the first tablet's leader. The master knows none during an election."""
+    deadline = time.monotonic() + REPAIR_TIMEOUT_SECONDS
+    while not (address := shipments.table.list_tablets()[0]["leader"]):
+        if time.monotonic() > deadline:
+            raise click.ClickException(f"the tablet has no leader after {REPAIR_TIMEOUT_SECONDS} s")
+        time.sleep(0.05)
+    return address
+
+
 @define_benchmark(
     __doc__,
     tserver_count=4,
@@ -62,7 +72,7 @@ def main(
         load.max_rows_per_second = paced_rows_per_second
         measure_period(cluster, "paced", 2.5 * period, load, probe)
 
-        victim = cluster.local.find_process(shipments.table.list_tablets()[0]["leader"])
+        victim = cluster.local.find_process(wait_for_leader(shipments))
         kill_time = time.monotonic()
         cluster.local.kill(victim.name)
         shutil.rmtree(victim.data_directory)

@@ -1,5 +1,7 @@
 """Each script in bench/storage runs to its checked result on a few rows."""
 
+import os
+import random
 import subprocess
 import sys
 from pathlib import Path
@@ -34,8 +36,11 @@ def test_every_script_has_a_command():
 def test_script_prints_its_result_and_removes_its_data(command, tmp_path):
     name, *arguments = command.split()
     arguments += ["--memory-limit-mib=64", "--memory-cap-mib=0", f"--directory={tmp_path}"]
+    # A script confines itself to its first six cores, which concurrent tests would all share.
+    cores = sorted(os.sched_getaffinity(0))
+    core_list = ",".join(map(str, random.sample(cores, min(len(cores), 6))))
     result = subprocess.run(
-        [sys.executable, SCRIPT_DIRECTORY / name, *arguments],
+        ["taskset", "--cpu-list", core_list, sys.executable, SCRIPT_DIRECTORY / name, *arguments],
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         text=True,
