@@ -25,4 +25,4 @@ The record first named the table's current version, which after a restore of all
 
 **Cost.** One more commit for each addition. If no tablet of those ranges has a majority, the table gets no range, and none expires, until one has. Without masters, each such scan first waits for them, as a scan for tokens does.
 
-**Remains.** A client that has reached no master since a restore of all disks does not learn of an undone drop. Tables that never had rolling ranges keep their additions independent of their tablets, and so still need a master for such scans. So does a client that has missed the last addition or expiry, which it learns within a minute.
+**Remains.** A client that has reached no master since a restore of all disks did not learn of an undone drop, which [was fixed later](masterless-scan-misses-undone-drop.md). Tables that never had rolling ranges keep their additions independent of their tablets, and so still need a master for such scans. So does a client that has missed the last addition or expiry, which it learns within a minute.

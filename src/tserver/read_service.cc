@@ -392,11 +392,13 @@ void PrepareFollowerScan(Tablet& leader, proto::FenceEntry& fence_entry) {
   fence_entry.set_timestamp(entry.timestamp);
 }
 
-void HandleGetTimestamp(ServerContext& context, const proto::GetTimestampRequest& request,
-                        rpc::ServerCallPtr rpc_call) {
+void HandleGetTimestamp(ServerContext& context, MonotonicTime start_time,
+                        const proto::GetTimestampRequest& request, rpc::ServerCallPtr rpc_call) {
   const auto call = std::make_shared<TabletCall<proto::GetTimestampResponse>>(
       context, std::move(rpc_call), request.tablet_ids_size(), request.header());
   const Timestamp fence = context.GetHybridClock().GetTimestamp();
+  const uint64_t uptime_ms =
+      request.reports_uptime() ? (context.runtime.clock.GetMonotonicTime() - start_time) / 1ms : 0;
   for (const uint64_t tablet_id : request.tablet_ids()) {
     context.tablets.PrefetchTablet(TabletId(tablet_id));
   }
@@ -407,7 +409,7 @@ void HandleGetTimestamp(ServerContext& context, const proto::GetTimestampRequest
     const Timestamp min_timestamp = leader != nullptr ? leader->GetMinSnapshotTimestamp() : 0;
     context.tablets.ConfirmLeader(
         tablet_id, context.GetSuspectServerId(request.header()), fence,
-        [&context, call, tablet_id, index, min_timestamp,
+        [&context, call, tablet_id, index, min_timestamp, uptime_ms,
          is_for_followers = request.is_for_followers()](Tablet* tablet, LogIndex) {
           auto& result = call->StartResult();
           result.set_tablet_index(index);
@@ -423,6 +425,7 @@ void HandleGetTimestamp(ServerContext& context, const proto::GetTimestampRequest
             result.set_schema_version(tablet->schema().version());
             result.set_extended_version(tablet->extended_version());
             result.set_recovery_timestamp(tablet->recovery_timestamp());
+            result.set_uptime_ms(uptime_ms);
             if (is_for_followers) PrepareFollowerScan(*tablet, *result.mutable_fence_entry());
           }
           call->FinishResult();
@@ -468,11 +471,12 @@ void RegisterReadService(ServerContext& context, rpc::RpcServer& rpc_server) {
       });
   rpc_server.RegisterMethod<proto::GetTimestampRequest>(
       proto::METHOD_GET_TIMESTAMP,
-      [&context, budgets](const proto::GetTimestampRequest& request, rpc::ServerCallPtr call) {
+      [&context, budgets, start_time = context.runtime.clock.GetMonotonicTime()](
+          const proto::GetTimestampRequest& request, rpc::ServerCallPtr call) {
         const uint64_t byte_count = request.tablet_ids_size() * kBytesPerTablet;
         if (!AdmitCall(context, budgets->calls, byte_count, *call)) return;
         ObserveHeader(context, request.header());
-        HandleGetTimestamp(context, request, std::move(call));
+        HandleGetTimestamp(context, start_time, request, std::move(call));
       });
 }
 

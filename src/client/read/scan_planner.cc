@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <span>
+#include <utility>
 
 #include "absl/strings/str_cat.h"
 #include "base/callback_guard.h"
@@ -328,9 +329,14 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
       }
     }
     min_fence_ = plan_.timestamp;
+    may_have_undone_drop_ = std::ranges::any_of(plan_.table->dropped_ranges,
+                                                [&](const TableDescription::DroppedRange& dropped) {
+                                                  return MayMatchRange(dropped.range);
+                                                });
     for (TabletRef& tablet : tablets) {
       const auto call = std::make_shared<Call>(*this, std::move(tablet), std::nullopt);
       call->asks_for_additions = true;
+      call->reports_uptime = may_have_undone_drop_;
       services_.timestamps.Dispatch(calls_.emplace_back(call));
     }
   }
@@ -346,7 +352,16 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
       AbandonCalls();
       return FenceCatalog();
     }
+    // A restore of all disks restarts every server.
+    if (table_.description() == plan_.table &&
+        std::cmp_greater(result.uptime_ms(), table_.ComputeConfirmationAge() / 1ms)) {
+      may_have_undone_drop_ = false;
+    }
     if (!calls_.empty()) return;
+    if (may_have_undone_drop_ && !has_split_tablet_) {
+      if (table_.description() != plan_.table) StartRound();
+      return;  // Otherwise the call to the masters or the timer ends the wait.
+    }
     fence_guard_.reset();
     has_split_tablet_ ? StartRound() : HandleTabletSchema(result.schema_version());
   }
@@ -496,6 +511,9 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
   TaskScheduler::TimerKey timer_;
   bool is_refreshed_ = false;      // The description has been confirmed since the scan began.
   bool has_split_tablet_ = false;  // In this round.
+  // The scan may match a dropped range, and no server in AskTabletsForAdditions() has yet shown
+  // that it has run since a master confirmed the description.
+  bool may_have_undone_drop_ = false;
   RetryState fence_retry_;
   size_t resumed_range_index_ = 0;
   ScanPlan plan_;

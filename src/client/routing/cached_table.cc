@@ -77,6 +77,8 @@ CachedTable::CachedTable(CoreContext& context, MasterClient& masters, ServerDire
       servers_(servers),
       shared_description_(std::make_shared<Synchronized<TableDescriptionRef>>(description)),
       description_(std::move(description)),
+      confirmation_time_(context.scheduler().GetTime()),
+      confirmation_wall_time_nanos_(context.runtime().clock.GetWallTimeNanos()),
       bucket_layout_(description_->bucket_layout) {}
 
 void CachedTable::SetDescription(const TableDescription& description) {
@@ -206,14 +208,28 @@ void CachedTable::FenceDescription(Timestamp fence_timestamp, MonotonicTime dead
   masters_.Call<proto::GetTableResponse>(
       proto::METHOD_GET_TABLE, std::move(request), deadline,
       [this, known_version = GetKnownVersion(), rollback_count = rollback_count_,
+       start_time = context_.scheduler().GetTime(),
+       start_wall_time_nanos = context_.runtime().clock.GetWallTimeNanos(),
        on_done =
            std::move(on_done)](const absl::StatusOr<proto::GetTableResponse>& response) mutable {
         if (!response.ok()) return on_done(RecordMasterStatus(response.status()));
         const proto::TableInfo& info = response->table();
         const bool is_rolled_back =
             info.version() < known_version && rollback_count == rollback_count_;
-        on_done(RecordMasterStatus(is_rolled_back ? AcceptRollback(info) : AcceptTableInfo(info)));
+        const absl::Status status = is_rolled_back ? AcceptRollback(info) : AcceptTableInfo(info);
+        if (status.ok() && start_time > confirmation_time_) {
+          confirmation_time_ = start_time;
+          confirmation_wall_time_nanos_ = start_wall_time_nanos;
+        }
+        on_done(RecordMasterStatus(status));
       });
+}
+
+// The monotonic clock stops while the machine is suspended, and the wall clock may be set back.
+Duration CachedTable::ComputeConfirmationAge() const {
+  return std::max<Duration>(
+      context_.scheduler().GetTime() - confirmation_time_,
+      Duration(context_.runtime().clock.GetWallTimeNanos() - confirmation_wall_time_nanos_));
 }
 
 // The cached tablets may not exist, and those that count as dropped may be back.

@@ -68,6 +68,10 @@ class CachedTable {
   // before.
   void AwaitNewerDescription(StatusCallback on_done);
 
+  // The time since the table was first opened, or since the start of the last request that the
+  // leader master has answered with a description.
+  Duration ComputeConfirmationAge() const;
+
   // Whether a lookup has shown a later version than that of description().
   bool IsDescriptionOutdated() const { return location_version_ > description_->version; }
 
@@ -188,7 +192,9 @@ class CachedTable {
   ServerDirectory& servers_;
   SharedDescription shared_description_;
   TableDescriptionRef description_;
-  absl::Status master_status_;  // Of the last lookup or refresh.
+  absl::Status master_status_;       // Of the last lookup or refresh.
+  MonotonicTime confirmation_time_;  // See ComputeConfirmationAge().
+  int64_t confirmation_wall_time_nanos_;
 
   ServerNumbering server_numbering_;
   std::vector<Entry> entries_;  // Disjoint, in range key order.

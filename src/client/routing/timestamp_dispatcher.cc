@@ -15,6 +15,7 @@ void TimestampDispatcher::SendRequest(const RequestRef& request) {
     message.add_tablet_ids(call->tablet->id.value());
     const auto& timestamp_call = static_cast<const TimestampCall&>(*call);
     if (timestamp_call.is_for_followers) message.set_is_for_followers(true);
+    if (timestamp_call.reports_uptime) message.set_reports_uptime(true);
     min_fence = std::max(min_fence, timestamp_call.min_fence);
   }
   message.mutable_header()->set_observed_timestamp(min_fence);

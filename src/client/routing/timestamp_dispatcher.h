@@ -13,6 +13,7 @@ struct TimestampCall : TabletCall {
   virtual void OnConfirmed(const proto::GetTimestampResponse::TabletResult& result) = 0;
 
   bool is_for_followers = false;  // As in GetTimestampRequest.
+  bool reports_uptime = false;    // Likewise.
   Timestamp min_fence = 0;        // The server's clock advances to it, unless it is far ahead.
 };
 

@@ -221,25 +221,75 @@ TEST_P(UndoneSplitTest, ScanWithoutMastersMissesNoRangeThatWasAddedAfterTheResto
               HasError(absl::StatusCode::kUnavailable, ""));
 }
 
-// A known issue: only the leader master can show a rollback.
-TEST_P(UndoneSplitTest, ScanWithoutMastersMissesNoRangeOfAnUndoneDrop) {
-  TableDefinition definition = DefineHashTable(1);
-  definition.columns[0].type.kind = TypeKind::kTimestamp;
-  definition.range_columns = {"id"};
-  definition.rolling_ranges = {24h, {}, /*ahead_count=*/2};
-  CreateTable(definition);
-  ASSERT_THAT(client().AlterTable({.add_ranges = {MakeRange(0, 100)}}), IsOk());
-  ASSERT_THAT(client().Write(Operation::kInsert, {{1, 1}}), IsOk());
-  const DiskImages images = SaveDisks();
-  ASSERT_THAT(client().AlterTable({.drop_ranges = {MakeRange(0, 100)}}), IsOk());
-  TestClient& stale_client = OpenOtherClient({.scan_window_tablet_count = GetParam()});
-  for (const char* name : {"master0", "master1", "master2"}) {
-    world().network().SetLinkBlocked(stale_client.name(), name, true);
+class UndoneDropTest : public UndoneSplitTest {
+ protected:
+  // The range that DropRange() drops has the row of 1, and another one that of 101.
+  void SetUp() override {
+    UndoneSplitTest::SetUp();
+    TableDefinition definition = DefineHashTable(1);
+    definition.columns[0].type.kind = TypeKind::kTimestamp;
+    definition.range_columns = {"id"};
+    definition.rolling_ranges = {24h, {}, /*ahead_count=*/2};
+    CreateTable(definition);
+    ASSERT_THAT(client().AlterTable({.add_ranges = {MakeRange(0, 100), MakeRange(100, 200)}}),
+                IsOk());
+    ASSERT_THAT(client().Write(Operation::kInsert, {{1, 1}, {101, 1}}), IsOk());
   }
+
+  // Returns a client that knows the drop.
+  TestClient& DropRange() {
+    EXPECT_THAT(client().AlterTable({.drop_ranges = {MakeRange(0, 100)}}), IsOk());
+    return OpenOtherClient({.scan_window_tablet_count = GetParam()});
+  }
+
+  void SetMastersBlocked(const TestClient& reader, bool is_blocked) {
+    for (const char* name : {"master0", "master1", "master2"}) {
+      world().network().SetLinkBlocked(reader.name(), name, is_blocked);
+    }
+  }
+
+  void RestartTabletServer(int index) {
+    simulation::SimulatedNode& node = GetNode(absl::StrCat("tserver", index, ":7051"));
+    node.Crash(simulation::CrashKind::kKill);
+    node.Start();
+    world().RunFor(5s);
+  }
+};
+
+TEST_P(UndoneDropTest, ScanWithoutMastersMissesNoRange) {
+  const DiskImages images = SaveDisks();
+  TestClient& stale_client = DropRange();
+  SetMastersBlocked(stale_client, true);
   RestoreDisks(images);
-  const absl::StatusOr<Pairs> rows = stale_client.ScanSorted({.timeout = 10s});
-  const bool is_correct = !rows.ok() || rows->size() == 1;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_correct), "is_correct");
+  for (const Duration delay : {0min, 5min}) {
+    world().RunFor(delay);
+    EXPECT_THAT(stale_client.ScanSorted({.timeout = 10s}),
+                HasError(absl::StatusCode::kUnavailable, "master"));
+  }
+  SetMastersBlocked(stale_client, false);
+  EXPECT_EQ(stale_client.ScanSorted().value(), (Pairs{{1, 1}, {101, 1}}));
+}
+
+TEST_P(UndoneDropTest, ScanNeedsNoMasterAfterTheRestartOfOneServer) {
+  TestClient& reader = DropRange();
+  CrashMasters();
+  RestartTabletServer(0);
+  EXPECT_EQ(reader.ScanSorted({.timeout = 10s}).value_or(Pairs()), (Pairs{{101, 1}}));
+}
+
+TEST_P(UndoneDropTest, ScanNeedsNoMasterIfOneHasAnsweredSinceAllServersRestarted) {
+  TestClient& reader = DropRange();
+  for (int index = 0; index < kServerCount; ++index) RestartTabletServer(index);
+  world().RunFor(2min);
+  CrashMasters();
+  EXPECT_EQ(reader.ScanSorted({.timeout = 10s}).value_or(Pairs()), (Pairs{{101, 1}}));
+}
+
+TEST_P(UndoneDropTest, ScanWithoutDroppedRangesNeedsNoMasterAfterAllServersRestarted) {
+  TestClient& reader = OpenOtherClient({.scan_window_tablet_count = GetParam()});
+  SetMastersBlocked(reader, true);
+  for (int index = 0; index < kServerCount; ++index) RestartTabletServer(index);
+  EXPECT_EQ(reader.ScanSorted({.timeout = 10s}).value_or(Pairs()), (Pairs{{1, 1}, {101, 1}}));
 }
 
 class RestoredStreamTest : public UndoneSplitTest {
@@ -410,6 +460,7 @@ TEST_P(RestoredStreamTest, ContinuesIfNoChangeWasUndone) {
 }
 
 INSTANTIATE_TEST_SUITE_P(ScanWindows, RestoredStreamTest, testing::Values(1000));
+INSTANTIATE_TEST_SUITE_P(ScanWindows, UndoneDropTest, testing::Values(1, 1000));
 INSTANTIATE_TEST_SUITE_P(ScanWindows, UndoneSplitTest, testing::Values(1, 1000));
 
 }  // namespace
