@@ -8,6 +8,6 @@
 it in `ALTERING`, which after a recovery includes the operation's new tablets. `nyala master recover` does the same.
 
 **A regression,** found by another model tester: `nyala master recover` raised the version of a copy's outdated schema above that of quarantined tablets, which could then not be rebuilt. It now leaves
-a table alone that has a tablet without a majority. So a running client can still read such a standby, unless its columns have changed.
+a table alone that has a tablet without a majority. So a running client could still read such a standby, which [was narrowed later](client-reads-incomplete-standby.md).
 
 **Test.** The get in `StandbyRecoveryTest::ExpectDamage()`.

@@ -119,6 +119,10 @@ void CachedTable::CheckForSplits() {
       proto::METHOD_GET_TABLE, MakeStaleRequest(),
       context_.scheduler().ComputeDeadline(context_.options().attempt_timeout),
       [this](const auto& response) {
+        // The tablets of a standby with quarantined replicas do not show its damage.
+        if (response.ok() && response->table().standby().is_damaged()) {
+          AcceptTableInfo(response->table()).IgnoreError();
+        }
         if (!response.ok() || response->child_tablet_count() == 0) return ScheduleSplitCheck();
         const SplitState state(response->table().version(), response->child_tablet_count());
         if (state == refreshed_split_state_) return ScheduleSplitCheck();

@@ -130,10 +130,11 @@ class Reconciler {
     RecordUnknownTabletIds();
     NYALA_RETURN_IF_ERROR(SkipSchemaNumbers());
     for (proto::CatalogSnapshot::Table& table : *snapshot.mutable_tables()) {
-      // A tablet that has not reported may have other columns, which a higher version would hide.
-      if (!table.info().has_standby() || incomplete_table_ids_.contains(table.info().table_id())) {
-        continue;
-      }
+      // A tablet may be rebuilt from a quarantined replica, which has not reported its columns. A
+      // higher version would hide them.
+      const bool may_have_other_columns = incomplete_table_ids_.contains(table.info().table_id()) &&
+                                          !inventory_.quarantined_configurations.empty();
+      if (!table.info().has_standby() || may_have_other_columns) continue;
       SendSchemaAgain(table);
       RaiseSchemaVersions(snapshot.first_unused_schema_number(), *table.mutable_info(),
                           *table.mutable_operation()->mutable_target());

@@ -1,1 +1,1 @@
-nyala_add_test(standby nyala_standby nyala_master nyala_tserver nyala_simulated_runtime)
+nyala_add_test(standby nyala_standby nyala_master nyala_tserver nyala_simulated_cluster)

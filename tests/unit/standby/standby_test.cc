@@ -9,6 +9,8 @@
 #include <vector>
 
 #include "absl/strings/str_cat.h"
+#include "gtest/gtest-spi.h"
+#include "simulation/cluster/log_damage.h"
 #include "unit/standby/two_sites.h"
 
 namespace nyala::standby {
@@ -527,14 +529,23 @@ INSTANTIATE_TEST_SUITE_P(All, CatchUpTest, testing::Bool());
 
 class StandbyRecoveryTest : public StandbyTest {
  protected:
-  // Runs `change`, and then recovers the standby's masters from an image that precedes it.
+  // Runs `change`, and then recovers the standby's masters from an image that precedes it. The
+  // tablet servers of `lost_addresses` fail with the masters, and return if `is_quarantined`.
   template <typename Change>
-  void RecoverMastersFromBefore(Change change) {
+  void RecoverMastersFromBefore(Change change, const std::vector<std::string>& lost_addresses = {},
+                                bool is_quarantined = false) {
     const auto masters = std::span(sites_.standby().servers).first(3);
     sites_.world().RunFor(5s);
     const simulation::DiskImage image = masters[0]->disk().SaveImage();
     change();
     ScanStandby();  // The client caches the table.
+    for (SimulatedNode* server : sites_.standby().servers) {
+      if (std::ranges::count(lost_addresses, server->name() + ":7051") == 0) continue;
+      server->Crash(CrashKind::kKill);
+      if (!is_quarantined) continue;
+      simulation::QuarantineManually(server->disk(), sites_.world().random());
+      server->Start();
+    }
     for (SimulatedNode* master : masters) {
       master->Crash(CrashKind::kKill);
       master->disk().RestoreImage(master == masters[0] ? image : simulation::DiskImage());
@@ -542,7 +553,7 @@ class StandbyRecoveryTest : public StandbyTest {
     }
     sites_.world().RunFor(10s);
     ASSERT_THAT(sites_.Run<absl::StatusOr<MasterRecoveryResult>>([&](auto on_done) {
-      sites_.standby().core->RecoverMasters({}, /*is_dry_run=*/false, 2min, on_done);
+      sites_.standby().core->RecoverMasters(lost_addresses, /*is_dry_run=*/false, 2min, on_done);
     }),
                 IsOk());
     sites_.world().RunFor(30s);
@@ -609,6 +620,46 @@ TEST_F(StandbyRecoveryTest, RecoveredCatalogPreventsThePromotionToAnOutdatedChec
     ASSERT_TRUE(sites_.WaitForCheckpoints());
   });
   ExpectDamage("nyala master recover");
+}
+
+class IncompleteStandbyTest : public StandbyRecoveryTest {
+ protected:
+  // The table's only tablet loses its majority together with the masters, and is then rebuilt.
+  void RecoverMastersAndTablet(bool is_quarantined) {
+    StartReplication(DefineHashTable(1), MakePairs(100, 110));
+    const auto tablets = sites_.Run<absl::StatusOr<std::vector<TabletLocation>>>(
+        [&](auto on_done) { sites_.standby().core->ListTablets(*standby_, 60s, on_done); });
+    std::vector<std::string> lost_addresses = tablets->at(0).voter_addresses;
+    lost_addresses.pop_back();
+    RecoverMastersFromBefore([] {}, lost_addresses, is_quarantined);
+    const auto results =
+        sites_.Run<absl::StatusOr<std::vector<TabletRecoveryResult>>>([&](auto on_done) {
+          sites_.standby().core->RecoverTablets(lost_addresses, /*is_dry_run=*/false, 60s, on_done);
+        });
+    ASSERT_EQ(results.value().at(0).refusal, "");
+  }
+
+  absl::Status GetRow() {
+    return sites_
+        .Run<absl::StatusOr<GetResult>>([&](auto on_done) {
+          sites_.standby().core->GetRows(*standby_, {PrimaryKey{int64_t{105}}}, 60s, on_done);
+        })
+        .status();
+  }
+};
+
+TEST_F(IncompleteStandbyTest, RunningClientReadsNoRebuiltTablet) {
+  RecoverMastersAndTablet(/*is_quarantined=*/false);
+  EXPECT_THAT(GetRow(), HasError(StatusCode::kFailedPrecondition, "damaged"));
+}
+
+TEST_F(IncompleteStandbyTest, RunningClientLearnsOfTheDamageDespiteQuarantinedReplicas) {
+  RecoverMastersAndTablet(/*is_quarantined=*/true);
+  // A known issue: the schema version stays, so the client needs its periodic refresh.
+  const bool is_refused = !GetRow().ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+  sites_.world().RunFor(5min);
+  EXPECT_THAT(GetRow(), HasError(StatusCode::kFailedPrecondition, "damaged"));
 }
 
 TEST_F(StandbyRecoveryTest, RecoveredCatalogDoesNotMakeAPromotedTableAStandbyAgain) {
