@@ -103,6 +103,7 @@ class Table {
 
   // For connectors. Sends a write without rows to the first tablet of the last range, or of all
   // ranges, which stores the client's task attempt there. Fails if a tablet has a superseding one.
+  // The progress of a Flink sink also goes to the 15 ranges before the last, if they answer in 1 s.
   Future<absl::Status> RecordTaskAttemptAsync(bool in_all_ranges,
                                               Duration timeout = kDefaultTimeout) const;
 

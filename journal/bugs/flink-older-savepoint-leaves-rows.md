@@ -31,7 +31,7 @@ A subtask that a rescaling adds has a new lineage, which the savepoint does not 
 **Cost.** Two writes without rows for each subtask and checkpoint with changes, to the first tablet of the last range. A restore sends two to one tablet of
 each range. That tablet keeps up to 4,096 such records, which do not expire. The usual "savepoint, cancel, restore" is now refused if rows were written in between.
 
-**Not detected.** A savepoint of 0.5.0, which has no lineage, and progress whose range was dropped or whose record was evicted.
+**Not detected.** A savepoint of 0.5.0, which has no lineage, and progress whose range was dropped or whose record was evicted. [A later fix](flink-progress-is-dropped-with-range.md) stores it in more ranges.
 
 **Tests.** `ReplayTest.secondRestoreOfSavepointNeedsAnOption`, `savepointOfJobThatContinuedIsRefused` and `savepointWithSeveralBatches*`,
 `RestoreTest.savepointIsOutdatedByRescaledJob`, and `TaskAttemptTest.AttemptWithoutRowsIsFoundAfterChangesOfTheTable`.

@@ -1,5 +1,6 @@
 #include "client/write/attempt_recorder.h"
 
+#include <algorithm>
 #include <memory>
 #include <span>
 #include <utility>
@@ -9,6 +10,11 @@
 
 namespace nyala::client {
 namespace {
+
+// A sink's progress is stored in this many of the last ranges, so that it outlasts their drops.
+constexpr size_t kProgressRangeCount = 16;
+// After this time, the record of the last range suffices.
+constexpr Duration kEarlierRangeTimeout = 1s;
 
 // Its timer owns it. The writes are idempotent, so whatever shows the cache to be stale starts a
 // new round.
@@ -25,6 +31,15 @@ class AttemptRecorder : public std::enable_shared_from_this<AttemptRecorder> {
   void Start(MonotonicTime deadline) {
     timer_ = context_.scheduler().ScheduleTimer(
         deadline, [self = shared_from_this()] { self->HandleTimeout(); });
+    if (!in_all_ranges_ && dispatcher_.task_attempt().job_id == TaskAttempt::kProgressJobId &&
+        table_.description()->ranges.size() > 1) {
+      max_range_count_ = kProgressRangeCount;
+      context_.scheduler().ScheduleTimer(context_.scheduler().ComputeDeadline(kEarlierRangeTimeout),
+                                         [weak = weak_from_this()] {
+                                           if (const auto self = weak.lock())
+                                             self->SkipEarlierRanges();
+                                         });
+    }
     StartRound();
   }
 
@@ -48,7 +63,8 @@ class AttemptRecorder : public std::enable_shared_from_this<AttemptRecorder> {
     std::span<const schema::KeyRange> ranges = table_.description()->ranges;
     if (ranges.empty()) return Finish(absl::OkStatus());
     std::vector<TabletRef> tablets;
-    for (const schema::KeyRange& range : in_all_ranges_ ? ranges : ranges.last(1)) {
+    if (!in_all_ranges_) ranges = ranges.last(std::min(ranges.size(), max_range_count_));
+    for (const schema::KeyRange& range : ranges) {
       const std::string partition_key = schema::MakePartition(0, range).lower;
       const TabletRef* tablet = table_.FindTablet(partition_key, /*primary_key=*/"");
       if (tablet == nullptr) return LookUpTablet(partition_key);
@@ -60,6 +76,13 @@ class AttemptRecorder : public std::enable_shared_from_this<AttemptRecorder> {
       dispatcher_.IssueBatch(*batch);
       dispatcher_.Dispatch(batch);
     }
+  }
+
+  // A pending lookup or retry may start another round, whose batches only repeat these.
+  void SkipEarlierRanges() {
+    max_range_count_ = 1;
+    AbandonBatches();
+    StartRound();
   }
 
   void LookUpTablet(const std::string& partition_key) {
@@ -129,6 +152,7 @@ class AttemptRecorder : public std::enable_shared_from_this<AttemptRecorder> {
   WriteDispatcher& dispatcher_;
   CachedTable& table_;
   const bool in_all_ranges_;
+  size_t max_range_count_ = 1;  // Unless `in_all_ranges_`.
   StatusCallback on_done_;
   TaskScheduler::TimerKey timer_;
   RetryState retry_;

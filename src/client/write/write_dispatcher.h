@@ -47,6 +47,7 @@ class WriteDispatcher : public TabletDispatcher {
   WriteDispatcher(CoreContext& context, ServerDirectory& servers);
 
   void SetTaskAttempt(const TaskAttempt& attempt) { task_attempt_ = attempt; }
+  const TaskAttempt& task_attempt() const { return task_attempt_; }
 
   // Gives `batch` its identity, and holds the watermark at it.
   void IssueBatch(WriteBatch& batch);

@@ -1,6 +1,7 @@
 // The fence against the writes of superseded task attempts.
 #include "base/task_attempt.h"
 
+#include "absl/strings/match.h"
 #include "gtest/gtest-spi.h"
 #include "tserver/write/attempt_records.h"
 #include "unit/client/simulated_cluster_fixture.h"
@@ -187,6 +188,62 @@ TEST_F(TaskAttemptTest, AttemptWithoutRowsIsFoundAfterChangesOfTheTable) {
   EXPECT_THAT(RecordAttempt(second, /*in_all_ranges=*/true), IsOk());
   SetLinksBlocked(second, true);
   EXPECT_TRUE(absl::IsUnavailable(RecordAttempt(second, /*in_all_ranges=*/false)));
+}
+
+class ProgressRecordTest : public TaskAttemptTest {
+ protected:
+  TestClient& OpenProgressClient(uint64_t sequence_number) {
+    return OpenAttemptClient(
+        {.job_id = TaskAttempt::kProgressJobId, .attempt_number = sequence_number});
+  }
+
+  // Records a checkpoint, and drops all ranges but the first.
+  bool IsOlderCheckpointRefusedAfterDrops(int dropped_count) {
+    TableDefinition definition = DefineHashTable(1);
+    definition.range_columns = {"id"};
+    for (int64_t index = 0; index <= dropped_count; ++index) {
+      definition.ranges.push_back(MakeRange(index, index + 1));
+    }
+    CreateTable(definition);
+    EXPECT_THAT(RecordAttempt(OpenProgressClient(2), /*in_all_ranges=*/false), IsOk());
+    definition.ranges.erase(definition.ranges.begin());
+    EXPECT_THAT(client().AlterTable({.drop_ranges = definition.ranges}), IsOk());
+    return absl::StrContains(RecordAttempt(OpenProgressClient(1), /*in_all_ranges=*/true).message(),
+                             "is superseded");
+  }
+};
+
+TEST_F(ProgressRecordTest, RecordOutlastsTheDropOfTheLastRanges) {
+  EXPECT_TRUE(IsOlderCheckpointRefusedAfterDrops(15));
+}
+
+// A known issue: only the last 16 ranges have the record.
+TEST_F(ProgressRecordTest, RecordOutlastsTheDropOfManyRanges) {
+  const bool is_refused = IsOlderCheckpointRefusedAfterDrops(16);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+}
+
+TEST_F(ProgressRecordTest, OnlyTheLastRangeMustBeAvailable) {
+  TableDefinition definition = DefineRangeTable();
+  definition.hash_columns.clear();
+  definition.hash_bucket_count = 0;
+  definition.replication_factor = 1;
+  CreateTable(definition);
+  TestClient& writer = OpenProgressClient(2);
+  simulation::SimulatedNode& first_server = GetNode(LocateId(0).leader_address);
+  simulation::SimulatedNode& last_server = GetNode(LocateId(100).leader_address);
+  ASSERT_NE(&first_server, &last_server);
+  first_server.Crash(simulation::CrashKind::kKill);
+  const Duration start_time = world().now();
+  EXPECT_THAT(RecordAttempt(writer, /*in_all_ranges=*/false), IsOk());
+  EXPECT_LT(world().now() - start_time, 2s);
+  EXPECT_TRUE(absl::IsUnavailable(RecordAttempt(writer, /*in_all_ranges=*/true)));
+
+  first_server.Start();
+  last_server.Crash(simulation::CrashKind::kKill);
+  EXPECT_TRUE(absl::IsUnavailable(RecordAttempt(writer, /*in_all_ranges=*/false)));
+  last_server.Start();
+  EXPECT_THAT(RecordAttempt(writer, /*in_all_ranges=*/true), IsOk());
 }
 
 TEST_F(TaskAttemptTest, RefusalOfOneTabletIsNoInvalidValue) {
