@@ -889,6 +889,56 @@ TEST_P(StalledStreamTest, RowsArriveWhileTheResolvedTimestampStandsStill) {
 
 INSTANTIATE_TEST_SUITE_P(All, StalledStreamTest, testing::Bool());
 
+// A known issue: a round that has yet to reach its target gets no later one.
+TEST_F(StandbyTest, RowsArriveIfTheSourceLosesATabletDuringACatchUp) {
+  TableDefinition definition = DefineRangeTable();
+  definition.range_bounds = MakeRange(0, 20'000);
+  definition.hash_columns.clear();
+  definition.hash_bucket_count = 0;
+  definition.replication_factor = 1;
+  StartReplication(definition, MakePairs(0, 10));
+  const auto tablets = sites_.Run<absl::StatusOr<std::vector<TabletLocation>>>(
+      [&](auto on_done) { sites_.source().core->ListTablets(*source_, 60s, on_done); });
+  const std::string& address = tablets->back().leader_address;
+  ASSERT_NE(address, tablets->front().leader_address);
+  SimulatedNode& server = **std::ranges::find_if(
+      sites_.source().servers, [&](const auto* node) { return address.starts_with(node->name()); });
+  replicator().Crash(CrashKind::kKill);
+  WriteSource(MakePairs(10, 20));
+  WriteSource(MakePairs(100, 20'000));  // The stream needs several responses for these.
+  replicator().Start();
+  PauseReplicatorBeforeItsWrite();
+  server.Crash(CrashKind::kKill);
+  replicator().Resume();
+  sites_.world().RunFor(2s);
+  WriteSource(MakePairs(20, 30));
+  sites_.world().RunFor(20s);
+  const Pairs rows = ScanStandby();
+  ASSERT_THAT(rows, testing::IsSupersetOf(MakePairs(0, 20)));
+  const bool has_later_rows = std::ranges::count(rows, client::Pair{29, 0}) == 1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_later_rows), "has_later_rows");
+  server.Start();
+  ASSERT_TRUE(sites_.WaitForCheckpoints());
+  EXPECT_EQ(ScanStandby().size(), 30 + 19'900);
+}
+
+// A known issue: a new session needs the source's masters.
+TEST_F(StandbyTest, RowsArriveAfterARestartWhileTheSourceLacksItsMasters) {
+  StartReplication(DefineHashTable(), MakePairs(0, 10));
+  const auto masters = std::span(sites_.source().servers).first(2);
+  for (SimulatedNode* master : masters) master->Crash(CrashKind::kKill);
+  replicator().Crash(CrashKind::kKill);
+  replicator().Start();
+  WriteSource(MakePairs(10, 20));
+  sites_.world().RunFor(60s);
+  const bool has_later_rows = ScanStandby() == MakePairs(0, 20);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_later_rows), "has_later_rows");
+  EXPECT_GT(sites_.ListStandbyTables().at(0).lag_ms(), 50'000U);
+  for (SimulatedNode* master : masters) master->Start();
+  ASSERT_TRUE(sites_.WaitForCheckpoints());
+  EXPECT_EQ(ScanStandby(), MakePairs(0, 20));
+}
+
 // A tablet server of release 0.4.0 gives such a batch for every delete.
 TEST_F(StandbyTest, ScanOfChangesRefusesADeleteWithoutAVersion) {
   TableDefinition definition = DefineHashTable();
