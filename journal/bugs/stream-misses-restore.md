@@ -23,6 +23,6 @@ version, and the stream fails once the last of them lacks it.
 
 **Tests.** `RestoredStreamTest`, and `SourceRestoreTest.UndoneRowsOfAnOutageOfTheMastersStopTheStandby`, in which only the tablet servers lose anything.
 
-**Cost.** About 30 bytes per read. One search of timestamps per tablet after an election or the opening of a stream. One pass over the memtables per second for a tablet whose last change is a delete. None was measured.
+**Cost.** About 30 bytes per read. One search of timestamps per tablet after an election or the opening of a stream. One check per second for a tablet whose last change is a delete. None was measured.
 
-**Remains.** No version has been received for the rows of the preceding scan. The check of deletes tries four keys, since each costs a pass over the memtables. The progress of a killed replicator is up to 0.5 s old.
+**Remains.** No version has been received for the rows of the preceding scan. The check of deletes has [its own entry](stream-misses-undone-deletes.md). The progress of a killed replicator is up to 0.5 s old.

@@ -1,5 +1,8 @@
 #include "storage/scan/version_search.h"
 
+#include <algorithm>
+#include <functional>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -7,6 +10,8 @@
 #include "absl/functional/function_ref.h"
 #include "base/check.h"
 #include "base/units.h"
+#include "storage/scan/row_sink.h"
+#include "storage/scan/scanner.h"
 #include "storage/scan/version_collector.h"
 
 namespace nyala::storage {
@@ -15,8 +20,11 @@ namespace {
 using Kind = VersionReference::Kind;
 
 constexpr uint64_t kPageBytes = 1 * kMiB;
-// The search for the row that a key had before visits all versions of the memtables.
-constexpr size_t kMaxCheckedKeyCount = 4;
+
+absl::Status ReportIfDataLoss(const TabletContents& contents, absl::Status status) {
+  if (absl::IsDataLoss(status)) contents.resources->report_corruption(contents.store_id, status);
+  return status;
+}
 
 // Visits the versions of `keys` in (`start`, `end`] in order, until `visit` returns false.
 absl::Status VisitVersions(const TabletContents& contents, schema::KeyRange keys, Timestamp start,
@@ -27,17 +35,32 @@ absl::Status VisitVersions(const TabletContents& contents, schema::KeyRange keys
                              .max_bytes = kPageBytes};
   while (request.position.timestamp < end) {
     VersionCollector collector(contents, request);
-    if (absl::Status status = collector.CollectVersions(); !status.ok()) {
-      if (absl::IsDataLoss(status))
-        contents.resources->report_corruption(contents.store_id, status);
-      return status;
-    }
+    NYALA_RETURN_IF_ERROR(ReportIfDataLoss(contents, collector.CollectVersions()));
     for (const VersionReference& version : collector.versions()) {
       if (!visit(version)) return absl::OkStatus();
     }
     request.position = collector.GetNextPosition();
   }
   return absl::OkStatus();
+}
+
+// Whether one of `keys`, which ascend, has a row at `timestamp`. Each page starts at one of them,
+// so the number of pages exceeds neither that of `keys` nor that of the blocks.
+absl::StatusOr<bool> HasRowOfAnyKey(const TabletContents& contents,
+                                    std::span<const std::string> keys, Timestamp timestamp) {
+  while (!keys.empty()) {
+    VectorSink sink({}, /*needs_keys=*/true);
+    ScanContext context{.timestamp = timestamp, .start_key = keys.front(), .sink = sink};
+    const auto resume_key = ScanKeyRange(contents, context, keys.back() + '\0', /*max_bytes=*/1);
+    NYALA_RETURN_IF_ERROR(ReportIfDataLoss(contents, resume_key.status()));
+    for (size_t row = 0; row < sink.row_count(); ++row) {
+      if (std::ranges::binary_search(keys, sink.columns()[0].GetEntry(row), std::less()))
+        return true;
+    }
+    if (!resume_key->has_value()) break;
+    keys = {std::ranges::lower_bound(keys, **resume_key), keys.end()};
+  }
+  return false;
 }
 
 }  // namespace
@@ -52,24 +75,20 @@ absl::StatusOr<bool> HasVersionAt(const TabletContents& contents, Timestamp time
   return has_version;
 }
 
-absl::StatusOr<bool> HasPersistentVersionAt(const TabletContents& contents, Timestamp timestamp) {
-  std::vector<std::string> keys;
+absl::StatusOr<bool> HasPersistentVersionAt(const TabletContents& contents,
+                                            const schema::KeyRange& keys, Timestamp timestamp) {
+  const bool keeps_tombstones = contents.schema->version_column_index().has_value();
+  std::vector<std::string> deleted_keys;
   bool is_persistent = false;
   NYALA_RETURN_IF_ERROR(
-      VisitVersions(contents, {}, timestamp - 1, timestamp, [&](const VersionReference& version) {
-        is_persistent = version.kind == Kind::kRow;
-        keys.emplace_back(version.key);
-        return !is_persistent && keys.size() < kMaxCheckedKeyCount;
+      VisitVersions(contents, keys, timestamp - 1, timestamp, [&](const VersionReference& version) {
+        is_persistent =
+            version.kind == Kind::kRow || (version.kind == Kind::kTombstone && keeps_tombstones);
+        deleted_keys.emplace_back(version.key);
+        return !is_persistent;
       }));
-  for (const std::string& key : keys) {
-    if (is_persistent) break;
-    NYALA_RETURN_IF_ERROR(VisitVersions(contents, {key, key + '\0'}, /*start=*/0, timestamp - 1,
-                                        [&](const VersionReference& version) {
-                                          is_persistent = version.kind == Kind::kRow;
-                                          return true;
-                                        }));
-  }
-  return is_persistent;
+  if (is_persistent) return true;
+  return HasRowOfAnyKey(contents, deleted_keys, timestamp - 1);
 }
 
 }  // namespace nyala::storage

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "absl/status/statusor.h"
+#include "schema/key_encoding.h"
 #include "storage/tablet_contents.h"
 
 namespace nyala::storage {
@@ -12,8 +13,9 @@ namespace nyala::storage {
 
 absl::StatusOr<bool> HasVersionAt(const TabletContents& contents, Timestamp timestamp);
 
-// True only if HasVersionAt() stays true on every replica until the history expires. A flush
-// discards the delete of a key that had no row.
-absl::StatusOr<bool> HasPersistentVersionAt(const TabletContents& contents, Timestamp timestamp);
+// Whether one of `keys` has a version at `timestamp` that every replica keeps until the history
+// expires. Without a version column, a flush discards the delete of a key that had no row.
+absl::StatusOr<bool> HasPersistentVersionAt(const TabletContents& contents,
+                                            const schema::KeyRange& keys, Timestamp timestamp);
 
 }  // namespace nyala::storage

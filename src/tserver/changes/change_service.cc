@@ -224,7 +224,7 @@ class ChangeCall : public TabletCall<proto::ReadChangesResponse> {
     task.response = PrepareResponse(task.message, std::move(batch.pieces));
   }
 
-  static absl::Status SearchVersions(PendingPage& pending) {
+  static absl::Status SearchVersions(PendingPage& pending, const schema::KeyRange& keys) {
     const auto contents = pending.contents->GetContents();
     if (pending.received_timestamp != 0) {
       NYALA_ASSIGN_OR_RETURN(const bool has_version,
@@ -232,8 +232,9 @@ class ChangeCall : public TabletCall<proto::ReadChangesResponse> {
       pending.page.set_lacks_received_version(!has_version);
     }
     if (pending.delete_timestamp != 0) {
-      NYALA_ASSIGN_OR_RETURN(const bool is_persistent,
-                             storage::HasPersistentVersionAt(*contents, pending.delete_timestamp));
+      NYALA_ASSIGN_OR_RETURN(
+          const bool is_persistent,
+          storage::HasPersistentVersionAt(*contents, keys, pending.delete_timestamp));
       pending.page.set_is_delete_persistent(is_persistent);
     }
     pending.page.set_leadership_id(pending.leadership_id);
@@ -245,15 +246,16 @@ class ChangeCall : public TabletCall<proto::ReadChangesResponse> {
     page.set_has_more(true);
     const int64_t max_bytes = remaining_bytes_;
     if (max_bytes <= 0) return absl::OkStatus();
-    NYALA_RETURN_IF_ERROR(SearchVersions(pending));
-    if (page.lacks_received_version()) return absl::OkStatus();
     const auto& read = request_.reads(static_cast<int>(page.read_index()));
+    schema::KeyRange keys{read.start_key(), read.end_key()};
+    NYALA_RETURN_IF_ERROR(SearchVersions(pending, keys));
+    if (page.lacks_received_version()) return absl::OkStatus();
     proto::ChangePosition& position = *page.mutable_position();
     storage::VersionPageRequest page_request{
         .position = {position.timestamp(), position.window_end(), position.next_key(),
                      position.next_timestamp()},
         .complete_timestamp = pending.complete_timestamp,
-        .keys = {read.start_key(), read.end_key()},
+        .keys = std::move(keys),
         .max_bytes = static_cast<uint64_t>(max_bytes)};
     if (read.has_other_consumers()) {
       page_request.selects_key = [this, scratch = std::string()](std::string_view key) mutable {

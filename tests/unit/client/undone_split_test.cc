@@ -3,6 +3,8 @@
 
 #include <map>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "absl/strings/str_cat.h"
 #include "unit/client/simulated_cluster_fixture.h"
@@ -327,6 +329,26 @@ class RestoredStreamTest : public UndoneSplitTest {
     ASSERT_THAT(OpenOtherClient().Write(Operation::kUpsert, MakePairs(0, 200, 9)), IsOk());
   }
 
+  // The key is (amount, id), so the `pairs` of one atomic write have the same amount.
+  void CreateGroupTable(const Pairs& pairs) {
+    CreateTable({.name = "events",
+                 .columns = {MakeColumn("id"), MakeColumn("amount")},
+                 .primary_key = {"amount", "id"},
+                 .atomic_key_columns = {"amount"}},
+                pairs);
+  }
+
+  // Both have one timestamp.
+  WriteResult UpsertAndDelete(const Pairs& pairs) {
+    std::vector<RowOperation> operations;
+    operations.push_back({Operation::kUpsert, MakeRows(pairs)});
+    operations.push_back({Operation::kDelete, MakeRows(pairs)});
+    return client().Run<WriteResult>([&](auto on_done) {
+      client().core().Write(PrepareAtomicWrite(client().table(), std::move(operations)), 60s,
+                            on_done);
+    });
+  }
+
   void ExpectLostHistory() {
     const std::string cursor = cursor_;
     const auto is_lost = HasError(absl::StatusCode::kFailedPrecondition, "has lost history");
@@ -365,7 +387,6 @@ TEST_P(RestoredStreamTest, FailsAfterAnUndoneRange) {
   ExpectLostHistory();
 }
 
-// A known issue: the leader checks only the first keys of a batch of deletes.
 TEST_P(RestoredStreamTest, FailsAfterAnUndoneDeleteThatFollowsAbsentKeys) {
   TableDefinition definition = DefineHashTable(1);
   definition.version_column = "amount";
@@ -373,6 +394,43 @@ TEST_P(RestoredStreamTest, FailsAfterAnUndoneDeleteThatFollowsAbsentKeys) {
   ASSERT_THAT(OpenStream(), IsOk());
   const DiskImages images = SaveDisks();
   ASSERT_THAT(client().Write(Operation::kDelete, MakePairs(0, 10, 2)), IsOk());
+  ASSERT_THAT(ReadStream(), IsOk());
+  RestoreDisks(images);
+  ExpectLostHistory();
+}
+
+TEST_P(RestoredStreamTest, FailsAfterAnUndoneVersionedDeleteOfAnAbsentKey) {
+  TableDefinition definition = DefineHashTable(1);
+  definition.version_column = "amount";
+  CreateTable(definition);
+  ASSERT_THAT(OpenStream(), IsOk());
+  const DiskImages images = SaveDisks();
+  ASSERT_THAT(client().Write(Operation::kDelete, {{3, 2}}), IsOk());
+  ASSERT_THAT(ReadStream(), IsOk());
+  RestoreDisks(images);
+  ExpectLostHistory();
+}
+
+TEST_P(RestoredStreamTest, FailsAfterAnUndoneDeleteThatFollowsKeysOfItsOwnEntry) {
+  CreateGroupTable({{9, 1}});
+  ASSERT_THAT(OpenStream(), IsOk());
+  const DiskImages images = SaveDisks();
+  ASSERT_THAT(UpsertAndDelete(MakePairs(0, 10, 1)), IsOk());
+  ASSERT_THAT(ReadStream(), IsOk());
+  RestoreDisks(images);
+  ExpectLostHistory();
+}
+
+// A known issue: the leader checks only the last timestamp of the deletes.
+TEST_P(RestoredStreamTest, FailsAfterAnUndoneDeleteThatPrecedesAWriteWithoutEffect) {
+  CreateGroupTable({{9, 1}});
+  ASSERT_THAT(OpenStream(), IsOk());
+  ASSERT_THAT(ReadStream(), IsOk());
+  source_ = nullptr;
+  const DiskImages images = SaveDisks();
+  ASSERT_THAT(UpsertAndDelete({{9, 1}}), IsOk());
+  ASSERT_THAT(UpsertAndDelete({{3, 1}}), IsOk());
+  ASSERT_THAT(OpenStream(cursor_), IsOk());
   ASSERT_THAT(ReadStream(), IsOk());
   RestoreDisks(images);
   const bool has_failed = !ReadStream().ok();

@@ -2,8 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "absl/strings/str_cat.h"
 #include "schema/change_columns.h"
+#include "storage/scan/version_search.h"
 #include "unit/storage/test_server.h"
 
 namespace nyala::storage {
@@ -49,6 +52,35 @@ uint64_t CountReadBytes(bool has_common_prefix) {
 TEST(VersionPageTest, KeysWithALongCommonPrefixAreNotReadForEachPage) {
   EXPECT_LT(CountReadBytes(/*has_common_prefix=*/true),
             3 * CountReadBytes(/*has_common_prefix=*/false));
+}
+
+// Most deletes have no effect, and their keys are spread over many blocks.
+TEST(VersionSearchTest, DeletesArePersistentExactlyIfOneOfThemRemovedARow) {
+  TestServer server({.segment = {.block_row_count = 4}});
+  TestTablet& tablet = server.AddTablet(
+      schema::Schema::Create({{"key", {schema::TypeKind::kBinary}}}, {"key"}).value());
+  SeededRandom random(1);
+  std::map<Timestamp, bool> has_effect_by_timestamp;
+  for (int write_index = 0; write_index < 200; ++write_index) {
+    const Timestamp timestamp = server.IssueTimestamp();
+    const bool is_delete = write_index % 8 != 0;
+    bool& has_effect = has_effect_by_timestamp[timestamp] = !is_delete;
+    for (int row_index = 0; row_index < 12; ++row_index) {
+      const ModelRow row = {{1, absl::StrCat(random.GenerateBelow(2000))}};
+      has_effect |= tablet.model.FindRow(tablet.EncodeKey(row), timestamp - 1) != nullptr;
+      tablet.WriteRow(timestamp, row, is_delete);
+    }
+    if (write_index % 10 != 9) continue;
+    for (const bool is_flushed : {false, true}) {
+      if (is_flushed) server.CheckpointAll();
+      const auto contents = tablet.store->CaptureContents();
+      for (const auto& [write_timestamp, expected] : has_effect_by_timestamp) {
+        ASSERT_EQ(HasPersistentVersionAt(*contents, {}, write_timestamp).value(), expected);
+        ASSERT_TRUE(!expected || HasVersionAt(*contents, write_timestamp).value());
+        ASSERT_FALSE(HasPersistentVersionAt(*contents, {"a", ""}, write_timestamp).value());
+      }
+    }
+  }
 }
 
 }  // namespace
