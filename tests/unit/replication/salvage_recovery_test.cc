@@ -1,4 +1,5 @@
 // Read errors that pass cost nothing, and a recovery uses every intact record.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/check.h"
@@ -226,6 +227,33 @@ TEST_F(SalvageRecoveryTest, LogBlocksThatBecomeReadableAreRestored) {
   EndReadErrors();
   ASSERT_TRUE(WaitForConvergence(cluster_));
   EXPECT_TRUE(cluster_.FindList(0, kTablet)->commands() == commands_);
+}
+
+// A known issue: a running server repeats the restoration only if more blocks become readable.
+TEST_F(SalvageRecoveryTest, ReadableLogBlocksAreRestoredOnceTheDiskHasSpace) {
+  AppendCommands(3);
+  for (size_t server = 0; server < 3; ++server) cluster_.GetNode(server).Crash(CrashKind::kKill);
+  for (const size_t server : {1, 2}) {
+    FailReads(server, "01.wal", ReadFirstLog(server).find(commands_[1]), 12 * kKiB);
+    cluster_.GetNode(server).Start();
+  }
+  cluster_.world().RunFor(10s);
+  ASSERT_EQ(cluster_.GetCounter("log_rebuilds_total"), 2);
+  for (const size_t server : {1, 2}) {
+    simulation::SimulatedNode& node = cluster_.GetNode(server);
+    node.Crash(CrashKind::kKill);
+    node.disk().SetReadFault(nullptr);
+    node.disk().SetFull(true);
+    node.Start();
+    node.disk().SetFull(false);
+  }
+  cluster_.world().RunFor(6min);
+  const bool has_leader = cluster_.FindLeader(kTablet).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_leader), "has_leader");
+
+  RestartAfterPowerLoss(cluster_, {1, 2});
+  cluster_.world().RunFor(10s);
+  EXPECT_TRUE(cluster_.FindList(1, kTablet)->commands() == commands_);
 }
 
 TEST_F(SalvageRecoveryTest, UnreadableCheckpointIsNotReplacedByOneWithDeletedExtents) {
