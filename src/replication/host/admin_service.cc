@@ -1,5 +1,6 @@
 #include "replication/host/admin_service.h"
 
+#include <algorithm>
 #include <functional>
 
 #include "proto/replication.pb.h"
@@ -95,15 +96,29 @@ void ReplaceReplicas(ReplicaSet& replicas, const proto::ReplaceReplicaRequest& r
   call->Respond(response);
 }
 
+// A retired replica serves no reads and is not repaired, so it keeps a lost server as a member.
+bool IsMemberOfOnlyRetiredReplicas(ReplicaSet& replicas, ServerId server_id) {
+  bool is_member = false;
+  for (const auto& [tablet_id, replica] : replicas.replicas()) {
+    if (replica->group().GetActiveConfiguration().FindMember(server_id) == nullptr) continue;
+    if (!replica->GetStateMachine().IsRetired()) return false;
+    is_member = true;
+  }
+  return is_member;
+}
+
 void TransferLeaderships(Host& host, ReplicaSet& replicas, const CatchUpSender& catch_up_sender,
                          const proto::TransferLeadershipRequest& request, rpc::ServerCallPtr call) {
+  const bool has_suspect_peer = std::ranges::any_of(host.ListSuspectPeers(), [&](ServerId peer_id) {
+    return !IsMemberOfOnlyRetiredReplicas(replicas, peer_id);
+  });
   for (const auto& transfer : request.transfers()) {
     HostedReplica* replica = replicas.FindReplica(TabletId(transfer.tablet_id()));
     const ServerId target_id(transfer.new_leader_id());
     // The master learns of a silent or degraded server later than its peers do.
     if (std::ranges::count(host.ListSuspectPeers(), target_id) > 0) continue;
     // Reads already wait for witnesses then, and an election would add its delay to theirs.
-    if (transfer.is_balancing() && !host.ListSuspectPeers().empty()) continue;
+    if (transfer.is_balancing() && has_suspect_peer) continue;
     // A server that is still catching up on other tablets would be slow to lead this one.
     if (replica != nullptr && replica->IsReadyLeader() && !catch_up_sender.HasBacklog(target_id)) {
       replica->GetGroupForInput().TransferLeadership(target_id);

@@ -204,6 +204,36 @@ TEST_F(SplitTest, KnownIssueWritesWaitForAParentWhoseServersAreLost) {
   EXPECT_EQ(observer.GetAmount(1), 11);
 }
 
+// A server refuses balancing transfers while it has a suspect peer, and a parent is not repaired.
+TEST_F(SplitTest, LeaderBalancingEndsBesideAParentWithALostServer) {
+  TableDefinition definition = DefineHashTable(60);
+  definition.name = "other";
+  CreateTable(definition);
+  CreateTable(DefineHashTable(1));
+  const TabletLocation parent = LocateId(1);
+  ASSERT_THAT(client().SplitTablets({1}), IsOk());
+  GetNode(parent.voter_addresses[0]).Crash(CrashKind::kKill);
+  world().RunFor(kRepairDelay + 30s);
+  // The two other servers of the parent get all leaderships that they can.
+  for (const std::string& address : LocateId(1).voter_addresses) {
+    if (std::ranges::count(parent.voter_addresses, address) != 0) continue;
+    GetNode(address).Crash(CrashKind::kKill);
+    world().RunFor(5s);
+    GetNode(address).Start();
+  }
+  const auto count_requested_transfers = [&] {
+    int64_t count = 0;
+    for (const std::string& address : master_addresses()) {
+      count += GetNode(address).metrics().GetMetric("master_requested_transfers_total").value();
+    }
+    return count;
+  };
+  world().RunFor(2min);
+  const int64_t old_count = count_requested_transfers();
+  world().RunFor(10s);
+  EXPECT_EQ(count_requested_transfers(), old_count);
+}
+
 TEST_F(SplitTest, IdleClientsOutliveTheParentAndItsLeader) {
   TableDefinition definition = DefineRangeTable();
   definition.range_splits.clear();
