@@ -24,7 +24,7 @@ MAX_EXTRA_ROW_COUNT = 200_000_000
 
 
 def wait_for_leader(shipments: Shipments) -> str:
-    """Returns the address of the first tablet's leader. The master knows none during an election."""
+    """Returns the address of the first tablet's leader, which is empty during an election."""
     deadline = time.monotonic() + REPAIR_TIMEOUT_SECONDS
     while not (address := shipments.table.list_tablets()[0]["leader"]):
         if time.monotonic() > deadline:
