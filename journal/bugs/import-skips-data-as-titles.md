@@ -17,7 +17,12 @@ Of 290 with a title, 55 had been misread and 12 now are, one of them newly; 16 t
 Accepting only plain numbers as evidence stored the header above `5 Pallets`. One value such as `1991` below the name `2025` made that row data.
 
 **Cost.** `Author:,Ann`, a blank row, and `City,Weight` above `Lima,6` need `--header-row`, since `Name:,Age` above `Ann,unknown` has the same form.
-`Stock,January` directly above `sku,name` and `A1,Box` is now read as the header, like `model,make` above `Corolla,Toyota`.
+`Stock,January` directly above `Code,Name` and `A1,Box` is now read as the header, like `Model,Make` above `Corolla,Toyota`.
+
+**Regressions of the fix.** A second independent model tester compared both readers on 2,200 other files, and on the command.
+A title directly above a header was stored as the names, and the header as a row, if no column had plain numbers: `Stock report,January` above `Day,City` and
+`5 Jan 2027,Oslo`. That affected 19 files which had been refused. The import asks again if the first row starts with a phrase, has a digit, or alone has capitals.
+`web1,down` below `Host,2027-01-13` and a blank row became the header, and was lost. A name with a digit must now be above numbers, and the blank row directly above the header.
 
 **What no rule can decide.** `name,score` above `Ann,absent` and only numbers is still refused, like `Stock,January` above `city,kg`.
 

@@ -8,8 +8,12 @@
 | `Total,12 Pallets` and `Total,12KG` | Capitalized units had been excluded for the address in `Total,2 Place` | Any word is a unit if the cell above has it too, is a plain number, or is in a blank row |
 | `Product,Units,Price` below the table `Depot,2025,2026` | A column named by a number was no column of numbers | It is one in the search for another table's header. The search for a repeated header still excludes it. |
 
-The same tester found that `build_cost` and `cross_section` with `10.50` were refused as versions. `build`, `release`, `rev` and the like must now end the name, or
-precede a word such as `no`. A column named only `rev` still asks, since it may be either.
+The same tester found that `build_cost` and `cross_section` with `10.50` were refused as versions. `build`, `release`, `rev` and the like no longer count before
+a quantity such as `cost`. A column named only `rev` still asks, since it may be either.
+
+**Regressions of the fix.** A second independent model tester found two. Those words at first counted only at the end of a name or before a word such as `no`,
+so `1.10` in `release_current` became 1.1 without a notice (`test_qualified_name_of_a_version_needs_the_type`). With `--total-rows skip`, a last row `Colgate Total,100ML,4` below
+`Colgate Max,75ML,3` was skipped. With such a label and unit, only the numbers now confirm a total, so the row is rejected (`test_product_with_a_size_is_not_skipped_as_a_total`).
 
 **Rejected.** Accepting every word as a unit rejects `Total,2 Place` below `Shell,1 Strand` again.
 

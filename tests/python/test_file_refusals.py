@@ -443,6 +443,12 @@ def test_blank_row_after_every_row_marks_no_title_above_a_key(read_csv):
         "Stock report\n\nName\nAnn\nBob\n",
         "Author:,Ann\n\nCity,2026\nLima,5\nOslo,7\n",
         "Author:,Ann\n\nName,City\nBob,Oslo\nEve,Rome\n",
+        "Stock report,January\nDay,City\n5 Jan 2027,Oslo\n6 Jan 2027,Lima\n",
+        "Stock,January\nsku,name\nA1,Box\nB2,Bag\n",
+        "Created,2027-01-13\nCountry,Seat\nNO,1C\nUS,3B\n",
+        "Mailing list\nemail\nida7@example.com\neve7@example.com\n",
+        "Host,2027-01-13\n\nweb1,down\nMail,5\nGateway,7\n",
+        "Host,2027-01-13\n\nProxy,\nweb,down\nMail,5\nGateway,7\n",
     ],
 )
 def test_two_possible_headers_need_the_header_row_without_a_key(read_csv, text):
@@ -516,3 +522,29 @@ def test_total_with_the_unit_of_the_row_above_is_no_data(read_csv, label, unit):
 def test_second_header_below_years_stops_the_import(read_csv, text):
     with pytest.raises(nyala.InvalidArgument, match="other columns"):
         read_csv(text)
+
+
+@pytest.mark.parametrize("name", ["release_current", "Rev. Level", "build_target"])
+def test_qualified_name_of_a_version_needs_the_type(read_csv, name):
+    with pytest.raises(nyala.InvalidArgument, match="version numbers"):
+        read_csv(f"id,{name}\n1,1.10\n2,2.3\n")
+
+
+def test_product_with_a_size_is_not_skipped_as_a_total(read_csv):
+    text = "id,size,price\nColgate Max,75ML,3\nColgate Total,100ML,4\n"
+    rows, rejections = read_csv(text, total_rows="skip")
+    assert len(rows) + len(rejections) == 2
+
+
+@in_one_block
+@pytest.mark.xfail(strict=True, reason="The file has the form of a header above a list of models")
+def test_title_of_single_words_above_capitalized_names_needs_the_header_row(read_csv):
+    with pytest.raises(nyala.InvalidArgument, match="--header-row"):
+        read_csv("Stock,January\nCode,Name\nA1,Box\nB2,Bag\n", GENERATED_KEY)
+
+
+@in_one_block
+@pytest.mark.xfail(strict=True, reason="The file has the form of a title above a header")
+def test_lowercase_remark_below_a_date_and_a_blank_row_needs_the_header_row(read_csv):
+    with pytest.raises(nyala.InvalidArgument, match="--header-row"):
+        read_csv("Host,2027-01-13\n\nweb,down\nMail,5\nGateway,7\n", GENERATED_KEY)

@@ -231,7 +231,7 @@ def _find_header_below_titles(first_row: Header, rows: list[Header]) -> Header |
             continue
         is_separated = _is_separated(titles[-1], row, rows)
         if has_only_titles and is_separated:
-            if _is_only_header(row, titles, rows):
+            if not rows[row.row_number - 2].count_names() and _is_only_header(row, titles, rows):
                 return row
         elif has_only_titles or is_separated:
             if not (
@@ -241,7 +241,9 @@ def _find_header_below_titles(first_row: Header, rows: list[Header]) -> Header |
                 or _list_names_above_numbers(row, rows)
             ):
                 continue
-        elif not _is_header_without_title_form(row, rows):
+        elif not (
+            _is_header_without_title_form(row, rows) or _may_be_title_above(first_row, row, rows)
+        ):
             continue
         raise AmbiguousText(
             f"row {first_row.row_number} may be the header, or a title above the header in row "
@@ -274,6 +276,8 @@ def _is_only_header(row: Header, titles: list[Header], rows: list[Header]) -> bo
         ):
             return False
     number_names = _list_names_above_numbers(row, rows)
+    if any(re.search(r"\d", name) and name not in number_names for name in row.names):
+        return False
     if row.count_words() < len(row.names) or not (
         number_names or _has_name_above_digits(row, rows)
     ):
@@ -306,6 +310,23 @@ def _is_header_without_title_form(row: Header, rows: list[Header]) -> bool:
         value.isupper() and value.isalpha() for _, values in columns for value in values
     )
     return any(has_uppercase_names or not name.isupper() or name == "ID" for name in number_names)
+
+
+def _may_be_title_above(first_row: Header, row: Header, rows: list[Header]) -> bool:
+    """Returns whether `row` has only words, one of them above digits, and `first_row` starts with a
+    phrase, has a digit, or alone has capitals. Otherwise `row` is data, as "Toyota,Corolla" is."""
+    words = row._replace(names=["" if name.isupper() else name for name in row.names])
+    has_title_text = (
+        re.search("[ ,]", first_row.names[0]) is not None
+        or re.search(r"\d", first_row.text) is not None
+        or (row.text.islower() and not first_row.text.islower())
+    )
+    return (
+        has_title_text
+        and not re.search(r"\d", row.text)
+        and not any(name in values for name, values in _list_columns(row, rows))
+        and _has_name_above_digits(words, rows)
+    )
 
 
 def _is_phrase_above_single_column(first_row: Header, row: Header, rows: list[Header]) -> bool:

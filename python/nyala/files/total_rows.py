@@ -354,10 +354,12 @@ def _is_metric_name(cells: list[str], cells_above: list[str], label: str) -> boo
 def _has_spreadsheet_form(cells: list[str], label: str) -> bool:
     """Returns whether `cells` have nothing but a label that ends in a total word, and numbers."""
     first_cell, *values = filter(None, cells)
+    # "Colgate Total,100ML" is a product, unless its numbers are sums.
+    value_pattern = NUMBER_WITH_WORD if _is_generic(label) else QUANTITY_CELL
     return (
         first_cell == label
         and re.fullmatch(SPREADSHEET_LABEL, label, re.IGNORECASE) is not None
-        and all(map(NUMBER_WITH_WORD.fullmatch, values))
+        and all(map(value_pattern.fullmatch, values))
     )
 
 

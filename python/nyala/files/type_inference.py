@@ -49,9 +49,10 @@ FLOAT = "[-\u2212]?(?:{})".format(
 VERSION = r"\d{1,4}(?:\.(?:0|[1-9]\d?))?"
 VERSION_NAME = re.compile(
     r"Version|(?i:(?<![a-z])(?:(?:version|firmware|ver)s?(?![a-z])"
-    # These also qualify other nouns, as in "build_cost".
-    r"|(?<!cross.)(?:release|revision|rev|build|section|chapter)s?"
-    r"(?:[^a-z]+(?:no|nr|num|number|id|code|name|tag|ref|old|new|from|to|min|max))?[^a-z]*$))"
+    # These also qualify quantities, as in "build_cost".
+    r"|(?<!cross.)(?:release|revision|rev|build|section|chapter)s?(?![a-z])"
+    r"(?![^a-z]+(?:cost|fee|price|amount|total|rate|time|duration|size|length|width|area)"
+    r"s?(?![a-z]))))"
 )
 PADDED_DAY = r"(?:0[1-9]|[12]\d|3[01])"
 PADDED_MONTH = "(?:0[1-9]|1[0-2])"
