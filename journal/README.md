@@ -11,6 +11,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [The baseline](decisions/baseline.md)
 - [A change stream from the stored versions](decisions/change-stream.md)
 - [The shared log is the only mutable file](decisions/checkpoints-in-the-log.md)
+- [CI on 8 cores](decisions/ci-on-eight-cores.md)
 - [The client's CPU per row](decisions/client-cpu-per-row.md)
 - [How a client leaves a failed server](decisions/client-failover.md)
 - [Scan requests and lookups with many tablets](decisions/client-requests-at-scale.md)
@@ -103,6 +104,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A restore that no reachable witness has seen](decisions/restored-files.md)
 - [Retry records live in each tablet, and are pruned lazily](decisions/retry-records.md)
 - [Names that pass to another column or table](decisions/reused-names.md)
+- [A review of changed tests](decisions/review-of-changed-tests.md)
 - [Rolling ranges, and bucket counts per range](decisions/rolling-ranges.md)
 - [One sync per round on real machines](decisions/round-alignment.md)
 - [One row encoding from the client to the memtable](decisions/row-encoding.md)
@@ -186,6 +188,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A running client's scans lacked a range whose drop a restore had undone](bugs/client-keeps-undone-version.md)
 - [A running client never found the masters that had replaced its own](bugs/client-misses-replaced-masters.md)
 - [A client that had opened a standby kept reading it after its damage](bugs/client-reads-damaged-standby.md)
+- [A running client read a damaged standby that had a tablet without a majority](bugs/client-reads-incomplete-standby.md)
 - [A clock that was wrong for 5 s dropped every rolling range](bugs/clock-jump-drops-ranges.md)
 - [Closing a client left a scan's read blocked forever](bugs/close-hangs-scan-read.md)
 - [The cluster check reported a leadership transfer as an outage](bugs/cluster-check-reports-a-leadership-transfer-as-an-outage.md)
@@ -262,6 +265,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A Flink job that was restored from an older savepoint kept its later rows](bugs/flink-older-savepoint-leaves-rows.md)
 - [A parallel Flink join deleted the rows of a table with a version column](bugs/flink-parallel-join-loses-rows.md)
 - [A paused job manager let its subtask overwrite the rows of its successor](bugs/flink-paused-job-master-confirms.md)
+- [The drop of a table's last range hid a Flink job's later checkpoints](bugs/flink-progress-is-dropped-with-range.md)
 - [The replay of an insert-only Flink query left the failed attempt's rows](bugs/flink-replay-counts-events-twice.md)
 - [A Flink replay leaves rows that the query has retracted](bugs/flink-replay-leaves-stale-rows.md)
 - [A Flink sink could not be rescaled from or to parallelism 1](bugs/flink-rescaling-from-one.md)
@@ -287,6 +291,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Masters that resumed after `master recover` deleted live replicas](bugs/former-masters-outlive-a-recovery.md)
 - [The fourth audit](bugs/fourth-audit.md)
 - [A join without disk space advised to stop the intact survivor](bugs/full-disk-refusal-names-intact-survivor.md)
+- [A start on a full disk skips the restoration of log records, and nothing repeats it](bugs/full-disk-skips-log-restoration.md)
 - [Open: a full follower and a dead server stop scans, drops and repair](bugs/full-follower-blocks-drop-and-repair.md)
 - [Three losses in the redesigned recoveries](bugs/gaps-in-the-redesigned-recoveries.md)
 - [Overwritten rows filled the disks for good](bugs/garbage-keeps-disk-full.md)
@@ -294,6 +299,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A get outside all ranges kept an outdated schema](bugs/get-outside-ranges-keeps-old-schema.md)
 - [Log damage that cost no record, or few, stopped or quarantined a server](bugs/harmless-log-damage-stops-server.md)
 - [The check passed, and the next failure stopped tablets](bugs/healthy-verdict-before-an-outage.md)
+- [The history test fails on a documented error](bugs/history-test-fails-on-lost-ddl-outcome.md)
 - [The reproduction `host_addresses` hung at its last step](bugs/host-addresses-script-hangs.md)
 - [A server whose flushes hung kept its leaderships](bugs/hung-flush-keeps-leaderships.md)
 - [Without a leader master, an idle client could not use an altered table](bugs/idle-client-fails-in-master-outage.md)
@@ -303,11 +309,14 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [An import hung instead of reporting a read error](bugs/import-hangs-before-read-error.md)
 - [A kill during an import from quarantine made the next start rebuild an intact log](bugs/import-logs-before-its-checkpoint.md)
 - [A repeated header became a row, and data rows became totals](bugs/import-misreads-headers-and-totals.md)
+- [The import of one partition of a Spark stream stored the files of failed batches](bugs/import-of-a-stream-partition.md)
 - [An import omitted tombstones, or the definition, without saying so](bugs/import-omits-tombstones.md)
 - [`--create` took version numbers for dates](bugs/import-reads-versions-as-dates.md)
 - [The import's checks refused ordinary files, or made numbers text](bugs/import-refuses-ordinary-files.md)
 - [An import rounded exact decimals of 16 digits](bugs/import-rounds-decimals-of-16-digits.md)
+- [An import skipped data rows as titles, and took titles for the header](bugs/import-skips-data-as-titles.md)
 - [An import still took data for a header, and headers and totals for data](bugs/import-stores-headers-and-totals-as-data.md)
+- [An import stored more kinds of totals, and a second header below years](bugs/import-stores-sparse-totals.md)
 - [Incremental backups after lost writes were wrong](bugs/incremental-backup-after-forced-recovery.md)
 - [INT96 beside a categorical column was refused](bugs/int96-with-categorical-refused.md)
 - [Blocks that failed most reads prevented a forced recovery](bugs/intermittent-blocks-refuse-recovery.md)
@@ -365,7 +374,9 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A recovery of the masters turned `auto_split` on again](bugs/master-recovery-enabled-auto-split.md)
 - [A recovery of the masters did not see what only quarantined replicas had](bugs/master-recovery-ignores-quarantined-ddl.md)
 - [A recovery of the masters misread buckets that their servers had deleted](bugs/master-recovery-misreads-deleted-buckets.md)
+- [A recovery of the masters silently omits tablets that only quarantines have](bugs/master-recovery-omits-quarantined-tablets.md)
 - [A recovery of the masters repeated a drop that a restore had undone](bugs/master-recovery-repeats-undone-drop.md)
+- [Without masters, a scan lacked a range whose drop a restore had undone](bugs/masterless-scan-misses-undone-drop.md)
 - [Memtables kept an empty disk full](bugs/memtables-keep-empty-disk-full.md)
 - [A server that had missed splits gave the children a majority slowly](bugs/missed-splits-delay-majority.md)
 - [A leader exited when a log file was missing](bugs/missing-log-file-stops-leader.md)
@@ -523,6 +534,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Spark ignored `timestamp` on a view of SQL text](bugs/spark-text-view-ignores-timestamp.md)
 - [A write to a Spark view lost explicit nulls and the option `operation`](bugs/spark-view-writes.md)
 - [A repair copied a split table's history once for each tablet](bugs/split-history-multiplied-repair.md)
+- [The parent of a split stopped leader balancing, and so a purge](bugs/split-parent-blocks-leader-balancing.md)
 - [A replaced voter of a split parent blocked a start without masters](bugs/split-parent-blocks-start.md)
 - [Delayed writes were never sent after their tablet had split](bugs/split-strands-delayed-writes.md)
 - [`alias()` returned the text of the rewritten statement](bugs/sql-alias-function.md)
@@ -533,6 +545,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [SQL took a correlated subquery for a constant](bugs/sql-qualify-alias-hides-correlation.md)
 - [Four rewrites of SQL assumed more than the syntax tree shows](bugs/sql-rewrite-assumed-equality.md)
 - [The SQL rewrite changed results](bugs/sql-rewrite-changed-results.md)
+- [A SQL worker loaded another installation of nyala](bugs/sql-worker-loads-another-installation.md)
 - [A stale client's write differed from a current client's](bugs/stale-blocking-write.md)
 - [A stale client split a tablet at another key](bugs/stale-client-splits-at-other-key.md)
 - [A stale client stored the bytes of a UUID as text](bugs/stale-client-stores-uuid-as-text.md)
@@ -553,7 +566,9 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [Stray and backslash-escaped quotes changed cells](bugs/stray-quotes-merge-rows.md)
 - [A copy by a scan and a stream lost the rows of a replacing range](bugs/stream-drop-deletes-replacing-range.md)
 - [Streams and standbys did not notice that a restore had undone rows](bugs/stream-misses-restore.md)
+- [A stream missed undone deletes that followed four absent keys](bugs/stream-misses-undone-deletes.md)
 - [A change stream of keys with a long common prefix took quadratic time](bugs/stream-of-long-keys-is-quadratic.md)
+- [A stream reported lost history after a split, although nothing was lost](bugs/stream-reports-lost-history-after-split.md)
 - [A range addition without servers blocked all DDL of its table](bugs/stuck-range-addition-blocks-drop.md)
 - [A table of one test file failed another file](bugs/test-files-share-a-cluster.md)
 - [Text was rounded to the nearest float](bugs/text-rounded-to-float.md)

@@ -105,6 +105,7 @@ void MeasureUpserts(benchmark::State& state) {
   const TemporaryTable table(state.range(0));
   const int64_t row_count = state.range(1);
   std::vector<RowBatch> batches;
+  batches.reserve(8);
   for (int64_t index = 0; index < 8; ++index)
     batches.push_back(MakeRows(index * row_count, row_count));
   const double start_nanos = GetCpuNanos();
@@ -135,6 +136,7 @@ void MeasureSeparateClients(benchmark::State& state) {
   table.WriteEveryKey();
   std::atomic<int64_t> request_count = 0;
   std::vector<std::jthread> threads;
+  threads.reserve(state.range(0));
   for (int64_t index = 0; index < state.range(0); ++index) {
     threads.emplace_back([&, own_table = table.OpenInNewClient()](const std::stop_token& stop) {
       for (std::mt19937_64 random(gettid()); !stop.stop_requested(); ++request_count) {
