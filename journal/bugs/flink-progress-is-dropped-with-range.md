@@ -15,7 +15,7 @@
 | The attempt in the writes of the rows | A write has one attempt, which is the job's fence, and a restore would have to ask every tablet. |
 | Refuse every restore after a drop | An ordinary failover after the expiry of a range would end the job. |
 
-**Tests.** `ProgressRecordTest`. `RecordOutlastsTheDropOfTheLastRanges` fails without the fix.
+**Tests.** `ProgressRecordTest`. Its `RecordOutlastsTheDropOfTheLastRanges` fails without the fix, and so does `RestoreTest.savepointIsOutdatedAfterTheDropOfTheLastRange` in Flink.
 
 **Cost.** Up to 32 writes without rows for each subtask and checkpoint with changes, instead of two. While one of those tablets is unavailable, each commit takes 2 s longer.
 
@@ -28,3 +28,5 @@ that savepoint. Both leave the same savepoint, and tables that differ only in re
 
 A second restore of such a savepoint, after a job of this release has written, could be told only by a lineage that is derived from the savepoint. A writer gets no state from it but the checkpoint's ID.
 Unrelated jobs of one table share such IDs, and would refuse each other's restores.
+
+The expected failure is `RestoreTest.knownIssueOlderSavepointOfRelease050IsAccepted`. It removes the writer's state from a savepoint of this release.

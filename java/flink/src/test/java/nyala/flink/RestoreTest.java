@@ -3,7 +3,11 @@ package nyala.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.DataInputStream;
+import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +22,8 @@ import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.runtime.checkpoint.Checkpoints;
+import org.apache.flink.runtime.checkpoint.metadata.CheckpointMetadata;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.types.Row;
 import org.apache.flink.util.InstantiationUtil;
@@ -305,6 +311,51 @@ class RestoreTest extends SinkTestBase {
     settings.put("execution.state-recovery.path", olderPath);
     assertThatThrownBy(() -> startWeightJob("id", "weight", options).getJobExecutionResult().get())
         .hasStackTraceContaining("has rows of a later checkpoint");
+  }
+
+  @Test
+  void savepointIsOutdatedAfterTheDropOfTheLastRange() throws Exception {
+    createTable(
+        name, "--column weight:int64 --range-columns id --range-bounds 0 200 --range-split 100");
+    JobClient job = startWeightJob("id", "weight", "");
+    final String olderPath = waitForSavepoint(job, directory);
+    emitId(job, 1);
+    stopJob(job);
+    alterTable("--drop-range 100 200");
+    settings.put("execution.state-recovery.path", olderPath);
+    assertThatThrownBy(() -> startWeightJob("id", "weight", "").getJobExecutionResult().get())
+        .hasStackTraceContaining("has rows of a later checkpoint");
+  }
+
+  /** Gives a savepoint without changes the state of release 0.5.0, whose writer has none. */
+  private static void removeWriterState(String path) throws Exception {
+    Path file = Path.of(URI.create(path)).resolve("_metadata");
+    CheckpointMetadata metadata;
+    try (var input = new DataInputStream(Files.newInputStream(file))) {
+      metadata =
+          Checkpoints.loadCheckpointMetadata(input, RestoreTest.class.getClassLoader(), path);
+    }
+    var states = new ArrayList<>(metadata.getOperatorStates());
+    assertThat(states.removeIf(state -> state.getOperatorName().orElse("").endsWith("Writer")))
+        .isTrue();
+    try (var output = Files.newOutputStream(file)) {
+      Checkpoints.storeCheckpointMetadata(
+          new CheckpointMetadata(metadata.getCheckpointId(), states, List.of()), output);
+    }
+  }
+
+  /** An expected failure: such a savepoint has no lineage, so its restore is not refused. */
+  @Test
+  void knownIssueOlderSavepointOfRelease050IsAccepted() throws Exception {
+    final Table table = createTable(name, "--column weight:int64");
+    JobClient job = startWeightJob("id", "weight", "");
+    final String olderPath = waitForSavepoint(job, directory);
+    emitId(job, 1);
+    stopJob(job);
+    removeWriterState(olderPath);
+    settings.put("execution.state-recovery.path", olderPath);
+    stopJob(startWeightJob("id", "weight", ""));
+    assertThat(table.getRow(1)).isPresent();
   }
 
   /** See DeferredSink.createCommitter(). */
