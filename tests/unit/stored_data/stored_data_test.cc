@@ -7,8 +7,11 @@
 #include <map>
 
 #include "absl/strings/str_cat.h"
+#include "base/coding.h"
 #include "gtest/gtest-spi.h"
+#include "proto/master.pb.h"
 #include "proto/tserver_write.pb.h"
+#include "tserver/state_file.h"
 #include "unit/schema/row_builder.h"
 #include "unit/stored_data/stored_cluster.h"
 
@@ -321,6 +324,39 @@ TEST_F(UnfinalizedClusterTest, KnownIssueClientOfAnUndoneTableReadsAnotherOne) {
   const absl::StatusOr<Pairs> rows = stale_client.ScanSorted();
   const bool reads_other_table = rows.ok() && *rows == MakePairs(0, 10, 7);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(reads_other_table), "reads_other_table");
+}
+
+// Release 0.5.0 does not know `omitted_schema_version`, and reads this file after a rollback.
+class RollbackDescriptionTest : public UnfinalizedClusterTest {
+ protected:
+  // Returns the altered table's entry in the file of a tablet server.
+  proto::TableInfo AddColumnAndReadDescription(const Column& column) {
+    CreateTable(DefineHashTable(2));
+    EXPECT_THAT(client().AlterTable({.columns = {.add_columns = {column}}}), IsOk());
+    world().RunFor(2s);
+    const tserver::StateFile file(GetNode("tserver0").disk(), "/data/current",
+                                  "table-descriptions");
+    const std::string contents = file.ReadContents(1 * kMiB).value();
+    ByteReader reader(contents);
+    proto::TableInfo info;
+    while (info.name() != "events" && !reader.empty()) {
+      EXPECT_TRUE(info.ParseFromString(std::string(reader.ReadLengthPrefixed())));
+    }
+    EXPECT_EQ(info.name(), "events");
+    return info;
+  }
+};
+
+TEST_F(RollbackDescriptionTest, SchemaWithoutADefaultIsStored) {
+  EXPECT_NE(AddColumnAndReadDescription(MakeColumn("note", TypeKind::kString)).schema(), "");
+}
+
+// An expected failure: see journal/bugs/rollback-reads-description-without-schema.md.
+TEST_F(RollbackDescriptionTest, KnownIssueSchemaWithADefaultIsOmittedBeforeTheFinalization) {
+  Column column = MakeColumn("note", TypeKind::kString);
+  column.default_bytes = "new";
+  const proto::TableInfo info = AddColumnAndReadDescription(column);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(info.omitted_schema_version(), 0), "omitted_schema_version");
 }
 
 // Keeps its files if $NYALA_STORED_DATA_OUTPUT names a directory for them.
