@@ -17,7 +17,10 @@ so `1.10` in `release_current` became 1.1 without a notice (`test_qualified_name
 
 **Rejected.** Accepting every word as a unit rejects `Total,2 Place` below `Shell,1 Strand` again.
 
-**Cost.** `Lima,closed,sold` below `Depot,2025,2026` needs `--repeated-headers keep`, as it does below other names. `Total,12 Items` below `7 Boxes` is still stored.
+**Cost.** `Lima,closed,sold` below `Depot,2025,2026` needs `--repeated-headers keep`, as it does below other names. `Total,12 Items` below `7 Boxes` is still stored, since `Total,2 Place` below `1 Strand` has its form.
+
+A review then found that a second header such as `Product,Q1,Q2` was stored, because the search looked only for cells without digits. It now stops the import below a blank row.
+Without that row, it has the form of `London,N1 9GU,Flat 2` among numeric postal codes and house numbers. Both remaining cases are expected failures.
 
 **Tests.** In `tests/python/test_file_refusals.py`: `test_unlabeled_total_needs_one_sum_of_several_rows`, `test_total_with_the_unit_of_the_row_above_is_no_data`,
 `test_second_header_below_years_stops_the_import` and the last case of `test_plain_list_needs_no_option`.

@@ -165,6 +165,7 @@ def test_row_that_may_be_a_title_needs_the_header_row_without_a_key(read_csv, fi
         "year,sex,count\n2020,Total,64\n2020,Male,31\n2020,Female,33\n",
         "product,size\nShirt,M\nShoe,42\nBoot,44\n",
         "campaign,conversion_rate\na,0.10\nb,0.25\n",
+        "city,zip,house\nOslo,150,4\nLondon,N1 9GU,Flat 2\nBonn,53111,7\n",
         "company,address\nShell,1 Strand\nTotal,2 Place\nBP,9 Square\n",
         '"name","phone","zip"\n"Ann","555","101"\n"Bob","unlisted","abroad"\n"Eve","556","102"\n',
     ],
@@ -516,6 +517,7 @@ def test_total_with_the_unit_of_the_row_above_is_no_data(read_csv, label, unit):
     [
         "id,2025,2026\nOslo,10,20\nLima,30,40\nProduct,Units,Price\nBox,1,2\n",
         "id,2026\nOslo,10\nLima,30\n\nProduct,Units\nBox,1\n",
+        "id,2025,2026\nOslo,10,20\nLima,30,40\n\nProduct,Q1,Q2\nBox,1,2\n",
         "id,2026\n\nOslo,10\n\nLima,30\n\n\n\nProduct,Units\n\nBox,1\n",
     ],
 )
@@ -548,3 +550,15 @@ def test_title_of_single_words_above_capitalized_names_needs_the_header_row(read
 def test_lowercase_remark_below_a_date_and_a_blank_row_needs_the_header_row(read_csv):
     with pytest.raises(nyala.InvalidArgument, match="--header-row"):
         read_csv("Host,2027-01-13\n\nweb,down\nMail,5\nGateway,7\n", GENERATED_KEY)
+
+
+@pytest.mark.xfail(strict=True, reason='The row has the form of "Total,2 Place" below "1 Strand"')
+def test_total_with_another_unit_is_no_data(read_csv):
+    rows, _ = read_csv("item,load\nBag,5 Pallets\nBox,7 Boxes\nTotal,12 Items\n", GENERATED_KEY)
+    assert len(rows) == 2
+
+
+@pytest.mark.xfail(strict=True, reason='The row has the form of "London,N1 9GU,Flat 2"')
+def test_second_header_with_digits_and_no_blank_row_stops_the_import(read_csv):
+    with pytest.raises(nyala.InvalidArgument, match="other columns"):
+        read_csv("city,old,new\nOslo,10,20\nLima,30,40\nProduct,Q1,Q2\nBox,1,2\n", GENERATED_KEY)

@@ -61,20 +61,25 @@ def find_foreign_headers(
     """Returns the indexes of the rows that may be the header of another table, by their layout.
 
     Such a row has only distinct words, also in the columns of `number_names`. If there is just one
-    of those, its word may be a remark such as "unknown", so the row above must be blank.
+    of those, its word may be a remark such as "unknown", so the row above must be blank. The same
+    holds if the first of them has a word with a digit, which may be a code.
     `row_distance` is 2 if a blank row follows every row of the file, and otherwise 1.
     """
     if not number_names:
         return []
-    indexes = []
-    for index in list_true_indexes(pc.match_substring_regex(batch[number_names[0]], r"^\PN+$")):
+    indexes, texts = [], batch[number_names[0]]
+    is_word = pc.match_substring_regex(texts, r"^\PN+$|^\s*\pL")
+    if is_word.true_count:  # A number may begin with its currency.
+        is_word = pc.and_not(is_word, match_texts(texts, NUMERIC_CELL.pattern))
+    for index in list_true_indexes(is_word):
         cells = get_cells(batch, index)
         if len(set(cells)) < len(cells) or not all(map(_is_name, cells)):
             continue
         cells_above = get_cells(
             batch if index >= row_distance else read_previous_batch(), index - row_distance
         )
-        if len(number_names) > 1 or (cells_above and not any(cells_above)):
+        may_be_code = any(map(str.isnumeric, texts[index].as_py()))
+        if (len(number_names) > 1 and not may_be_code) or (cells_above and not any(cells_above)):
             indexes.append(index)
     return indexes
 
