@@ -88,7 +88,7 @@ void WrapInConversion(CompiledExpression& node, Kind kind, DataType type) {
 // Converts the last two arguments of `node` for its operation, and returns the result's type.
 absl::StatusOr<DataType> UnifyOperands(CompiledExpression& node) {
   const std::span operands = std::span(node.arguments).last(2);
-  const DataType left = operands[0].type;
+  DataType left = operands[0].type;
   const DataType right = operands[1].type;
   const bool is_arithmetic = node.kind >= Kind::kAdd && node.kind <= Kind::kDivide;
   if (!IsNumber(left) || !IsNumber(right)) {
@@ -117,8 +117,8 @@ absl::StatusOr<DataType> UnifyOperands(CompiledExpression& node) {
     return MakeError(node, " of ", FormatType(left), " and ", FormatType(right), " needs ",
                      precision, " digits, more than the limit of 38");
   }
-  const DataType result{TypeKind::kDecimal128, static_cast<uint8_t>(precision),
-                        static_cast<uint8_t>(scale)};
+  DataType result{TypeKind::kDecimal128, static_cast<uint8_t>(precision),
+                  static_cast<uint8_t>(scale)};
   for (CompiledExpression& operand : operands) {
     DataType type = result;
     if (is_product) type.scale = operand.type.scale;
