@@ -19,16 +19,17 @@ APPEND_ROW_COUNT = 2000
 UPDATE_ROW_COUNT = 200
 REPAIR_DELAY_SECONDS = 2
 REPAIR_TIMEOUT_SECONDS = 240
+ELECTION_TIMEOUT_SECONDS = 30
 # Of rows beyond --row-count. Only those that are written take memory.
 MAX_EXTRA_ROW_COUNT = 200_000_000
 
 
 def wait_for_leader(shipments: Shipments) -> str:
     """Returns the address of the first tablet's leader, which is empty during an election."""
-    deadline = time.monotonic() + REPAIR_TIMEOUT_SECONDS
+    deadline = time.monotonic() + ELECTION_TIMEOUT_SECONDS
     while not (address := shipments.table.list_tablets()[0]["leader"]):
         if time.monotonic() > deadline:
-            raise click.ClickException(f"the tablet has no leader after {REPAIR_TIMEOUT_SECONDS} s")
+            raise click.ClickException(f"the tablet has no leader for {ELECTION_TIMEOUT_SECONDS} s")
         time.sleep(0.05)
     return address
 

@@ -177,6 +177,7 @@ void TabletDirectory::ScheduleTimeoutCheck() {
   const MonotonicTime now = runtime_.clock.GetMonotonicTime();
   timeout_timer_.Start(now + hold_timeout_ / kTimeoutChecksPerHold, [this] {
     std::vector<TabletId> tablet_ids;
+    tablet_ids.reserve(held_requests_.size());
     for (const auto& [tablet_id, requests] : held_requests_) tablet_ids.push_back(tablet_id);
     for (const TabletId tablet_id : tablet_ids) ReleaseRequests(tablet_id);
     ScheduleTimeoutCheck();

@@ -233,6 +233,7 @@ ANOMALIES = {
     checkers.check_lost_outcomes: [
         ("no_recovery", "recovery", {"name": "wipe_master"}),
         ("before_the_recovery", "lost_outcome", {"start": 90}),
+        ("long_after_the_recovery", "lost_outcome", {"start": 10**12}),
         ("two_calls_of_one_workload", "other_lost_outcome", {"workload": "names"}),
     ],
     checkers.check_reused_names: [

@@ -402,6 +402,8 @@ void StoreScheduler::CompleteCompaction(const CompactionJob& job,
     }
     std::vector<SegmentRef> merge_outputs;
     std::vector<SegmentRef> copies;
+    merge_outputs.reserve(task.merge_outputs.size());
+    copies.reserve(task.copies.size());
     for (const auto& pending : task.merge_outputs) {
       merge_outputs.push_back(job.GetSegment(pending));
     }

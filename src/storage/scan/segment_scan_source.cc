@@ -255,7 +255,7 @@ absl::StatusOr<SegmentReader::PageRef> SegmentScanSource::GetPage(const BlockDir
                                                                   uint32_t column,
                                                                   const PageEntry& page,
                                                                   bool may_cache) {
-  const SegmentReader::PageRef scratch(SegmentReader::PageRef(), &context_.vector);
+  SegmentReader::PageRef scratch(SegmentReader::PageRef(), &context_.vector);
   if (&page == scratch_page_) return scratch;
   const CacheHint* hint = directory.FindPageHint(column);
   const BlockDirectory::Column& entry = directory.columns[column];

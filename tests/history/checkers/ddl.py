@@ -1,9 +1,11 @@
 """Checks that each table of the DDL workload is always exactly one version of ddl_model.py."""
 
-from collections import Counter, defaultdict
+import math
+from collections import defaultdict
 
 from history.ddl_model import DROPPED_VERSION, get_definition, get_row
 from history.recording import History
+from history.workloads.context import RESOLUTION_TIMEOUT_SECONDS
 
 
 class TableTimeline:
@@ -115,9 +117,11 @@ def check_ddl_atomicity(history: History):
 def check_lost_outcomes(history: History):
     """Each recovery of the masters may lose the outcome of one DDL call of each workload."""
     recoveries = history.select_events("fault", name="recover_masters")
-    loss_counts = Counter()
+    excused_calls = set()
     for event in history.select_events("lost_outcome"):
-        caller = (event["process"], event["workload"])
-        loss_counts[caller] += 1
-        if loss_counts[caller] > sum(each["start"] < event["start"] for each in recoveries):
+        recovery_ends = [each["end"] for each in recoveries if each["start"] < event["start"]]
+        last_end = max(recovery_ends, default=-math.inf)
+        call = (event["process"], event["workload"], last_end)
+        if call in excused_calls or event["start"] > last_end + RESOLUTION_TIMEOUT_SECONDS * 10**9:
             yield f"the outcome of a DDL call was lost without a recovery of the masters: {event}"
+        excused_calls.add(call)

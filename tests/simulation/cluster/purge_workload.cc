@@ -140,6 +140,7 @@ void PurgeWorkload::RunPurge(ClientSession& session, bool is_final,
 void PurgeWorkload::CheckDisks(const std::vector<std::string>& markers, const absl::Status& status,
                                bool is_final) {
   std::vector<std::string> current_values;
+  current_values.reserve(rows_.size());
   for (const auto& [key, value] : rows_) current_values.push_back(value);
   bool has_current_value = current_values.empty();
   for (SimulatedServer* server : cluster_.servers()) {
@@ -157,6 +158,7 @@ void PurgeWorkload::CheckDisks(const std::vector<std::string>& markers, const ab
 
 void PurgeWorkload::CheckRows(ClientSession& session, client::StatusCallback on_done) {
   std::vector<PrimaryKey> keys;
+  keys.reserve(rows_.size());
   for (const auto& [key, value] : rows_) keys.push_back({Value(key)});
   for (const std::string& key : deleted_keys_) keys.push_back({Value(key)});
   if (keys.empty()) return on_done(absl::OkStatus());

@@ -164,6 +164,7 @@ TEST_P(GrantsTest, RefusalOfOneTableDoesNotFailAnotherInTheSameRequest) {
   world().RunFor(kRevocationTimeout);
 
   std::vector<PrimaryKey> keys;
+  keys.reserve(kRowCount);
   for (int64_t id = 0; id < kRowCount; ++id) keys.push_back({id});
   const Pending<absl::StatusOr<GetResult>> forbidden;
   const Pending<absl::StatusOr<GetResult>> permitted;

@@ -87,6 +87,7 @@ class PurgeTest : public SimulatedClusterFixture {
   // Returns the node and path of each file with a marker of the rows below `end_id`.
   std::vector<std::string> FindFiles(int64_t generation, int64_t end_id = kRowCount) {
     std::vector<std::string> markers;
+    markers.reserve(end_id);
     for (int64_t id = 0; id < end_id; ++id) markers.push_back(MakeValue(id, generation));
     std::vector<std::string> files;
     for (const auto& node : world().nodes()) {

@@ -176,6 +176,7 @@ class ClockJumpTest : public RollingRangesTest {
     const auto health = client().Run<ClusterHealth>(
         [&](auto on_done) { client().core().CheckCluster({}, on_done); });
     std::vector<std::string> kinds;
+    kinds.reserve(health.findings.size());
     for (const HealthFinding& finding : health.findings) kinds.push_back(finding.kind);
     return kinds;
   }

@@ -106,6 +106,7 @@ TEST_F(RoutingTest, LeadershipsMoveBackToASuspectServerWithoutAStall) {
   TimeWrite(client());
   node.Start();
   std::vector<PrimaryKey> keys;
+  keys.reserve(100);
   for (int64_t id = 0; id < 100; ++id) keys.push_back({id});
   for (const Duration end = world().now() + 5s; world().now() < end;) {
     // Overlapping calls, so that some are in progress when their leader steps down.

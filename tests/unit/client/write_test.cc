@@ -41,6 +41,7 @@ TEST_F(WriteTest, TimeoutsOfWritesThatShareABatchTakeLinearTime) {
   const RowBatch rows = MakeRows({{1, 1}});
   std::vector<Pending<WriteResult>> writes;
   const std::clock_t start_time = std::clock();
+  writes.reserve(kWriteCount);
   for (int64_t index = 0; index < kWriteCount; ++index) {
     writes.push_back(client().StartWrite(Operation::kUpsert, rows, 100ms));
   }

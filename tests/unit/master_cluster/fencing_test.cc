@@ -44,6 +44,7 @@ TEST(FencingTest, EveryServerHasStoredTheBansWhenARecoveryReturns) {
   proto::RecoverTabletsRequest request;
   std::map<ServerId, proto::BootHistory> histories;
   std::vector<TestServer*> others;
+  others.reserve(cluster.masters.size());
   for (TestServer& server : cluster.masters) others.push_back(&server);
   for (TestServer& server : cluster.tservers) {
     if (server.GetHost().ListTablets().empty()) {

@@ -18,6 +18,7 @@ class MovedMastersTest : public ::testing::Test {
 
   std::vector<TestServer*> ListServers() {
     std::vector<TestServer*> servers;
+    servers.reserve(cluster_.masters.size());
     for (TestServer& server : cluster_.masters) servers.push_back(&server);
     for (TestServer& server : cluster_.tservers) servers.push_back(&server);
     return servers;

@@ -88,6 +88,7 @@ void SetValues(const std::vector<Value>& row, RowBuilder& builder) {
 
 std::vector<std::string> FormatRow(const Schema& schema, const std::vector<Value>& row) {
   std::vector<std::string> cells;
+  cells.reserve(row.size());
   for (size_t index = 0; index < row.size(); ++index) {
     cells.push_back(
         std::holds_alternative<std::monostate>(row[index])
