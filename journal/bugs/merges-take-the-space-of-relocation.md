@@ -1,16 +1,16 @@
 # Overwrites of many small tablets leave the disks full
 
-**Open.** An outage of writes without any fault, and a regression: the same script passes with 0.5.0.
+**Open.** An outage of writes without any fault, and probably a regression: 5 of 5 runs with 0.5.0 passed.
 
 **Found by** an independent model tester, with the script of [an earlier bug](garbage-keeps-disk-full.md).
 
-**How it showed.** 240 MB of rows in 128 tablets were overwritten on disks of 400 MiB. In 2 of 2 runs no write succeeded for 75 s, and no further compaction started.
+**How it showed.** 240 MB of rows in 128 tablets were overwritten on disks of 400 MiB. In 2 of 10 runs no write succeeded for 75 s, and in 3 others one server ended `full`.
 A server had 254 MB of segments in 380 MiB of extent files.
 
 **Cause**, from a trace of the same workload in the simulator, on disks of 50 MiB. On a nearly full disk, a merge is due that frees as little as a sixteenth of its inputs.
 The inputs of a small tablet are in files that it shares with others, so the merge frees no file. Its output takes writable space, which returns only when
 the remaining extents of those files are relocated. `PlanCompaction` gives merges the space first, and a series of them took the writable space from 5.5 MiB to zero in 100 ms. Then
-`SelectFilesForRelocation` has no budget and selects nothing, although a quarter of the files' bytes is unreferenced. Which change since 0.5.0 made this likely is unknown.
+`SelectFilesForRelocation` has no budget and selects nothing, although a quarter of the files' bytes is unreferenced. Relocations also reserve no space, so concurrent jobs each plan with the whole budget. Which change since 0.5.0 made this likely is unknown.
 
 | Possible fix | Risk |
 |---|---|
