@@ -17,7 +17,9 @@ not dropped, and was not yet repaired onto that server, has the same evidence.
 | Omit a range that only quarantines have | It omits acknowledged rows when the range was not dropped. That is the worse error. |
 | Report the tombstones of drops in `DescribeTablets`, and count them like seals | It changes a message, and a restart of the survivor erases the evidence. |
 | Record every drop durably, in a remaining tablet or in the server's log | One ID per tablet cannot describe all drops, so it needs a new format and a feature level. The drop of a table leaves no tablet. |
-| A finding that tells the operator to repeat such a drop | None, but the rows still return, and it also appears for ranges that were not dropped. |
+
+**Mitigation.** A finding counts each table's ranges that only quarantines have, and says to repeat such a drop (`FindingWarnsOfTheRangeThatOnlyTheQuarantineHas`).
+The rows still return, and the finding also appears for ranges that were not dropped.
 
 **Test.** `OldQuarantineTest.KnownIssueDroppedRangeReturnsWithItsRows` is the expected failure. It also shows that a second drop removes the rows.
 The control is `RangeStaysDroppedIfTheCopyFollowsTheRepair`.

@@ -61,6 +61,18 @@ bool HasSurvivorOfDeletedTablet(const RangeMap& ranges) {
   });
 }
 
+// No serving replica shows that such a range has outlived the copy, and a quarantine may precede
+// its drop.
+size_t CountRangesOnlyInQuarantines(const RangeMap& ranges) {
+  return std::ranges::count_if(ranges, [](const auto& range) {
+    State best_state = State::kLost;
+    for (const TabletEvidence* root : range.second) {
+      if (root != nullptr) best_state = std::max(best_state, root->state);
+    }
+    return best_state == State::kQuarantined;
+  });
+}
+
 // A replication factor is odd, and a tablet may be short of a member. A forced recovery leaves one
 // member, so such a tablet has the default factor if the cluster's `server_count` permits it.
 uint32_t InferReplicationFactor(const RangeMap& ranges, size_t server_count) {
@@ -262,6 +274,12 @@ class Reconciler {
       AddFinding(info,
                  "has tablets that only a server with an outdated configuration still has; if the "
                  "table or their range was dropped after the copy, drop it again");
+    }
+    if (const size_t range_count = CountRangesOnlyInQuarantines(ranges); range_count > 0) {
+      AddFinding(info, absl::StrFormat("has %d ranges whose tablets exist only in quarantines; if "
+                                       "the table or such a range was dropped after the copy, drop "
+                                       "it again after 'nyala cluster recover'",
+                                       range_count));
     }
     const size_t unavailable_count = CountTabletsWithoutMajority(ranges);
     if (unavailable_count > 0) {

@@ -73,10 +73,16 @@ class OldQuarantineTest : public RevivedTabletTest {
 };
 
 TEST_F(OldQuarantineTest, RangeStaysDroppedIfTheCopyFollowsTheRepair) {
-  EXPECT_THAT(DropRangeAndRecoverMasters(/*is_copy_after_repair=*/true),
-              Contains(HasSubstr("0 added and 1 dropped ranges")));
+  const Findings findings = DropRangeAndRecoverMasters(/*is_copy_after_repair=*/true);
+  EXPECT_THAT(findings, Contains(HasSubstr("0 added and 1 dropped ranges")));
+  EXPECT_THAT(findings, testing::Not(Contains(HasSubstr("only in quarantines"))));
   ASSERT_THAT(RebuildTablets(addresses_), testing::IsEmpty());
   EXPECT_EQ(ScanByName("events").value(), MakePairs(100, 200));
+}
+
+TEST_F(OldQuarantineTest, FindingWarnsOfTheRangeThatOnlyTheQuarantineHas) {
+  EXPECT_THAT(DropRangeAndRecoverMasters(),
+              Contains(HasSubstr("'events' has 1 ranges whose tablets exist only in quarantines")));
 }
 
 TEST_F(OldQuarantineTest, KnownIssueDroppedRangeReturnsWithItsRows) {
