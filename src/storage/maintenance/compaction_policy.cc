@@ -155,6 +155,18 @@ std::vector<SegmentRef> ChooseHistorySegments(Segments history, const StorageOpt
   return {tier.begin(), tier.end()};
 }
 
+// Small segments share their files, so a merge of them frees no file. Its output would take the
+// space that relocations need. With over an eighth unreferenced, some file is sparse enough for
+// one.
+bool MustYieldToRelocations(Segments inputs, const CompactionContext& context) {
+  if (!context.budget.is_low || SumSegmentBytes(inputs) >= context.options.packed_file_bytes) {
+    return false;
+  }
+  const ExtentUsage usage = context.extent_store.GetUsage();
+  return usage.file_bytes - usage.referenced_bytes >
+         std::max(usage.file_bytes / 8, context.budget.writable_bytes);
+}
+
 }  // namespace
 
 uint64_t CompactionPlan::GetInputBytes() const {
@@ -202,7 +214,9 @@ CompactionPlan PlanCompaction(const SegmentSet& segments, const CompactionContex
   if (!plan.empty()) return plan;
   const SpaceBudget& budget = context.budget;
   const Segments live = ChooseLiveSegments(segments, context, plan);
-  if (live.empty()) {
+  if (MustYieldToRelocations(live, context)) {
+    plan.reserved_bytes = 0;
+  } else if (live.empty()) {
     const std::vector<SegmentRef> history =
         ChooseHistorySegments(segments.history, context.options);
     const Segments merged = LimitBytes(history, budget.available_bytes);

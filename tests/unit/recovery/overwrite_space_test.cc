@@ -1,7 +1,6 @@
 // Overwrites of many small tablets, which share their extent files, on small disks.
 #include <algorithm>
 
-#include "gtest/gtest-spi.h"
 #include "tserver/tablet_server.h"
 #include "unit/client/simulated_cluster_fixture.h"
 
@@ -87,11 +86,9 @@ TEST_F(OverwriteSpaceTest, RowsOn38PercentOfTheDiskStayWritable) {
   EXPECT_EQ(CountFullServersWithGarbage(), 0);
 }
 
-// An expected failure: see journal/bugs/merges-take-the-space-of-relocation.md.
-TEST_F(OverwriteSpaceTest, KnownIssueRowsOn57PercentOfTheDiskLeaveItFull) {
-  OverwriteTable(/*row_count=*/7500);
-  const int64_t full_server_count = CountFullServersWithGarbage();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(full_server_count, 0), "full_server_count");
+TEST_F(OverwriteSpaceTest, RowsOn57PercentOfTheDiskStayWritable) {
+  EXPECT_TRUE(OverwriteTable(/*row_count=*/7500));
+  EXPECT_EQ(CountFullServersWithGarbage(), 0);
 }
 
 }  // namespace
