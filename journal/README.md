@@ -230,6 +230,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A drain succeeded for a server whose omitted replicas were unknown](bugs/drain-overlooks-unreported-replicas.md)
 - [A drain reported success while the server held replicas](bugs/drain-succeeds-after-address-change.md)
 - [Retired servers stopped the expiry of ranges](bugs/drained-servers-stop-range-expiry.md)
+- [The tombstone of a drop blocks the import and the repair of a revived tablet](bugs/drop-tombstone-blocks-revived-tablet.md)
 - [A user's handle of a dropped table gave `PermissionDenied`](bugs/dropped-table-refuses-its-user.md)
 - [A master of 0.5.0 acknowledged a change of `auto_split`, and ignored it](bugs/earlier-master-ignored-auto-split.md)
 - [Elections stalled while one server was cut off and another was slow](bugs/elections-stalled-in-partial-partition.md)
@@ -378,8 +379,10 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A recovery of the masters repeated a drop that a restore had undone](bugs/master-recovery-repeats-undone-drop.md)
 - [Without masters, a scan lacked a range whose drop a restore had undone](bugs/masterless-scan-misses-undone-drop.md)
 - [Memtables kept an empty disk full](bugs/memtables-keep-empty-disk-full.md)
+- [Overwrites of many small tablets leave the disks full](bugs/merges-take-the-space-of-relocation.md)
 - [A server that had missed splits gave the children a majority slowly](bugs/missed-splits-delay-majority.md)
 - [A leader exited when a log file was missing](bugs/missing-log-file-stops-leader.md)
+- [A data directory with files of two moments can keep its server from starting](bugs/mixed-directory-stops-start.md)
 - [Files from before and after a log rebuild committed a replaced entry](bugs/mixed-logs-commit-replaced-entry.md)
 - [After a move, a server that did not return had no name](bugs/moved-cluster-cannot-name-missing-server.md)
 - [After followers had moved, a client sent many gets twice](bugs/moved-followers-double-gets.md)
@@ -392,6 +395,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [pyarrow's number parsers wrapped or crashed](bugs/number-overflow-wraps.md)
 - [A NumPy time in units of 10 s was stored as another time](bugs/numpy-datetime-multiplier.md)
 - [A backup did not end if one key was deleted very often](bugs/often-deleted-key-blocks-backup.md)
+- [A dropped range returns from an old quarantine](bugs/old-quarantine-revives-dropped-range.md)
 - [An omitted range shared a schema version and a column ID with a later alteration](bugs/omitted-range-shares-schema-version.md)
 - [The rows of a range that a recovery of the masters had omitted could not be read](bugs/omitted-rows-cannot-be-read.md)
 - [A tablet that a recovery of the masters had omitted served again after a restart](bugs/omitted-tablet-serves-after-restart.md)
@@ -484,6 +488,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [An incremental backup took another tablet for its base](bugs/reused-child-ids-mixed-backups.md)
 - [After a column's name is reused, an idle client's tokens needed the leader master](bugs/reused-column-name-needs-leader-master.md)
 - [Rollbacks that lost writes while a majority of the tablet survived](bugs/rollback-of-machine-loses-writes.md)
+- [After a rollback, 0.5.0 reads a cached description without its schema](bugs/rollback-reads-description-without-schema.md)
 - [A long-lived client lacked the future ranges in a master outage](bugs/rolling-ranges-in-master-outage.md)
 - [Empty ranges hid the ranges that a recovery had omitted](bugs/rolling-ranges-shadow-omitted-ranges.md)
 - [Without masters, a scan of a rolling table needed bounds on both sides](bugs/rolling-scan-needs-masters.md)
@@ -533,6 +538,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [A Spark write rounded values to a replaced column's former type](bugs/spark-stale-type-rounds-written-value.md)
 - [Spark ignored `timestamp` on a view of SQL text](bugs/spark-text-view-ignores-timestamp.md)
 - [A write to a Spark view lost explicit nulls and the option `operation`](bugs/spark-view-writes.md)
+- [A split defeats the copy in the space of stale files](bugs/split-blocks-copy-in-place.md)
 - [A repair copied a split table's history once for each tablet](bugs/split-history-multiplied-repair.md)
 - [The parent of a split stopped leader balancing, and so a purge](bugs/split-parent-blocks-leader-balancing.md)
 - [A replaced voter of a split parent blocked a start without masters](bugs/split-parent-blocks-start.md)
@@ -563,6 +569,7 @@ wrong guesses, and describes the code of that time. The [manual](../README.md#do
 - [The status page reported moves as lagging replicas](bugs/status-page-reports-moves-as-lagging-replicas.md)
 - [The status pages misled during outages and rebalancing](bugs/status-pages-in-outages.md)
 - [The status pages misstated five details](bugs/status-pages-misstate-details.md)
+- [The test of `large_tablet.py` failed once under ThreadSanitizer](bugs/storage-benchmark-test-fails-under-thread-sanitizer.md)
 - [Stray and backslash-escaped quotes changed cells](bugs/stray-quotes-merge-rows.md)
 - [A copy by a scan and a stream lost the rows of a replacing range](bugs/stream-drop-deletes-replacing-range.md)
 - [Streams and standbys did not notice that a restore had undone rows](bugs/stream-misses-restore.md)

@@ -20,3 +20,7 @@ The version now stays only if some server has quarantined replicas. For that cas
 **Cost.** A server that was named as lost, and returns later with a standby's only replica of an alteration, is now in the same position as for [any table that is altered meanwhile](master-recovery-ignores-quarantined-ddl.md).
 
 **Remains.** With quarantined replicas, a running client can read the standby until that refresh. The second test has an expected failure for it.
+
+**The cost is higher than that,** as an independent model tester showed. If the survivor has missed an added or dropped column, and the two lost servers return before `nyala cluster recover`, the tablet cannot be
+rebuilt and the standby cannot be dropped: 7 of 10 runs, against 0 of 8 before. It needs no alteration by the operator. Keeping the version for every tablet with a silent lost member would undo
+the fix, since nearly every tablet without a majority has one. The fix stays, because the old bug was a wrong answer, and this one needs a missed alteration as well. It has no test.

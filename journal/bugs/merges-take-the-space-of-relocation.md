@@ -1,6 +1,6 @@
 # Overwrites of many small tablets leave the disks full
 
-**Open.** An outage of writes without any fault, and probably a regression: 5 of 5 runs with 0.5.0 passed.
+An outage of writes without any fault, and probably a regression: 5 of 5 runs with 0.5.0 passed.
 
 **Found by** an independent model tester, with the script of [an earlier bug](garbage-keeps-disk-full.md).
 
@@ -12,10 +12,22 @@ The inputs of a small tablet are in files that it shares with others, so the mer
 the remaining extents of those files are relocated. `PlanCompaction` gives merges the space first, and a series of them took the writable space from 5.5 MiB to zero in 100 ms. Then
 `SelectFilesForRelocation` has no budget and selects nothing, although a quarter of the files' bytes is unreferenced. Relocations also reserve no space, so concurrent jobs each plan with the whole budget. Which change since 0.5.0 made this likely is unknown.
 
-| Possible fix | Risk |
-|---|---|
-| On a low disk, plan no merge while the unreferenced bytes exceed both the writable space and an eighth of the files | In a trial, 6 of 6 seeds completed their writes with no server full, against 0 of 6 without it. Merges then stop for as long as no sparse file can be relocated, which could block the one merge that would free a large file. It does not free a server that is stuck already. |
-| Keep a part of the reserve for relocation alone | Flushes get less, and a file whose remaining extents exceed that part still cannot be freed. |
-| Punch holes where extents are unreferenced | It changes what a crash recovers from, and needs support in the file system. |
+Under CPU load the script failed far more often, so each attempt ran in many copies on one 32-core machine, on two cores each.
 
-**Test.** `OverwriteSpaceTest.KnownIssueRowsOn57PercentOfTheDiskLeaveItFull` is the expected failure. The control is `RowsOn38PercentOfTheDiskStayWritable`.
+| Attempt | Script on real processes | Simulator |
+|---|---|---|
+| None | Writes stopped in 7 of 10 runs, and one server ended `full` in the others | 0 of 6 seeds pass |
+| Merges leave a third of the unreferenced bytes free, and relocations reserve their space | No writes stopped in 10 runs beside those, but one server ended `full` in 4 | Fails |
+| No merge while the unreferenced bytes exceed both the writable space and an eighth of the files | None stopped in 8. In the two runs with the least CPU, servers ended `full`. | 6 of 6 pass |
+| The same, and relocations reserve their space | None stopped in 8; one server ended `full` in 2 | Passes |
+| **The third, only for inputs below the size of a shared file** | None stopped and none ended `full` in 24 runs. Beside 8 of those, the old code stopped in 2 of 8, and had a `full` server in all. | Passes |
+
+**A wrong guess** was that the missing reservation of relocations mattered. Adding it gained nothing.
+
+**Fix.** `MustYieldToRelocations`. Large inputs have files of their own, so their merge does free space, and stays allowed.
+
+**Cost.** On a low disk, small tablets keep their overwritten rows and their segments until relocations have caught up. A server that is stuck already, with no writable byte, still needs free space.
+
+**Not tried.** A part of the reserve for relocation alone gives flushes less. Holes in files would change what a crash recovers from.
+
+**Test.** `OverwriteSpaceTest.RowsOn57PercentOfTheDiskStayWritable`.
