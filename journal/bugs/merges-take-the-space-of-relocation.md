@@ -20,7 +20,14 @@ Under CPU load the script failed far more often, so each attempt ran in many cop
 | Merges leave a third of the unreferenced bytes free, and relocations reserve their space | No writes stopped in 10 runs beside those, but one server ended `full` in 4 | Fails |
 | No merge while the unreferenced bytes exceed both the writable space and an eighth of the files | None stopped in 8. In the two runs with the least CPU, servers ended `full`. | 6 of 6 pass |
 | The same, and relocations reserve their space | None stopped in 8; one server ended `full` in 2 | Passes |
-| **The third, only for inputs below the size of a shared file** | None stopped and none ended `full` in 24 runs. Beside 8 of those, the old code stopped in 2 of 8, and had a `full` server in all. | Passes |
+| The third, only for inputs below the size of a shared file | None stopped and none ended `full` in 24 runs. Beside 8 of those, the old code stopped in 2 of 8, and had a `full` server in all. | Passes |
+| **The same, only while some file is selected for relocation** | None stopped and none ended `full` in 8 runs. Beside those, the old code stopped in 1 of 4, and had a `full` server in all. | Passes |
+
+**A regression of the fifth attempt,** found by another independent model tester: after the drop of a table, the one sparse file had 40 MiB of live extents, and 22 MiB were free.
+Nothing could be relocated, yet merges yielded, so overwrites of a 2 MB table filled the disk. With one server, that script now passes, as with the old code.
+
+**Remains.** With three servers it stalls in 4 of 5 runs, with the old code and the new alike. No merge is then due: the 22 MiB of the dropped table cannot be freed, and the rest of the space is too little to end `full`.
+That case has no test.
 
 **A wrong guess** was that the missing reservation of relocations mattered. Adding it gained nothing.
 
@@ -30,4 +37,4 @@ Under CPU load the script failed far more often, so each attempt ran in many cop
 
 **Not tried.** A part of the reserve for relocation alone gives flushes less. Holes in files would change what a crash recovers from.
 
-**Test.** `OverwriteSpaceTest.RowsOn57PercentOfTheDiskStayWritable`.
+**Tests.** `OverwriteSpaceTest.RowsOn57PercentOfTheDiskStayWritable`, `TabletStoreTest.LowDiskMergesASmallTabletIfNoSparseFileCanBeRelocated`.

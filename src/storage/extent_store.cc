@@ -194,7 +194,8 @@ struct PackedFile {
 };
 
 // Selects the sparsest files, among those of which at least an eighth is unreferenced.
-void SelectFilesForRelocation(Directory& directory, uint64_t budget_bytes) {
+// Returns whether any file is selected.
+bool SelectFilesForRelocation(Directory& directory, uint64_t budget_bytes) {
   const std::lock_guard lock(directory.files_mutex);
   std::multimap<double, PackedFile*> files_by_referenced_share;
   for (const auto& [file_id, file] : directory.files) {
@@ -203,12 +204,14 @@ void SelectFilesForRelocation(Directory& directory, uint64_t budget_bytes) {
                          static_cast<double>(file->size.value_or(0) + 1);
     if (share <= 7.0 / 8) files_by_referenced_share.emplace(share, file);
   }
+  bool has_selected_file = false;
   for (const auto& [share, file] : files_by_referenced_share) {
     const uint64_t byte_count = file->referenced_bytes;
     if (byte_count > budget_bytes) continue;
     budget_bytes -= byte_count;
-    file->is_selected_for_relocation = true;
+    file->is_selected_for_relocation = has_selected_file = true;
   }
+  return has_selected_file;
 }
 
 class PackedExtent final : public Extent {
@@ -478,7 +481,8 @@ class PackedExtentStore final : public ExtentStore {
     const uint64_t file_bytes = directory_->total_file_bytes;
     return {file_bytes,
             std::min(file_bytes, directory_->total_referenced_bytes.load()),
-            {pending_merge_bytes_, is_flush_stalled_}};
+            {pending_merge_bytes_, is_flush_stalled_},
+            has_relocatable_file_};
   }
 
   void SetPendingWrites(PendingWrites pending_writes) override {
@@ -487,7 +491,8 @@ class PackedExtentStore final : public ExtentStore {
   }
 
   void SetSpaceBudget(SpaceBudget budget) override {
-    if (budget.is_low) SelectFilesForRelocation(*directory_, budget.writable_bytes);
+    has_relocatable_file_ =
+        budget.is_low && SelectFilesForRelocation(*directory_, budget.writable_bytes);
     writable_bytes_ = budget.writable_bytes;
     available_bytes_ = budget.available_bytes;
     directory_->is_space_low = budget.is_low;
@@ -526,6 +531,7 @@ class PackedExtentStore final : public ExtentStore {
 
   const std::shared_ptr<Directory> directory_;
   std::atomic<uint64_t> next_file_id_;
+  std::atomic<bool> has_relocatable_file_ = false;
   std::atomic<uint64_t> writable_bytes_ = UINT64_MAX;
   std::atomic<uint64_t> available_bytes_ = UINT64_MAX;
   std::atomic<uint64_t> pending_merge_bytes_ = 0;

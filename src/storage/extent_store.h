@@ -85,6 +85,7 @@ struct ExtentUsage {
   uint64_t file_bytes = 0;
   uint64_t referenced_bytes = 0;
   PendingWrites pending_writes;
+  bool has_relocatable_file = false;  // Space is low, and a sparse file's extents fit elsewhere.
 };
 
 struct SpaceBudget {

@@ -155,16 +155,14 @@ std::vector<SegmentRef> ChooseHistorySegments(Segments history, const StorageOpt
   return {tier.begin(), tier.end()};
 }
 
-// Small segments share their files, so a merge of them frees no file. Its output would take the
-// space that relocations need. With over an eighth unreferenced, some file is sparse enough for
-// one.
+// Small segments share their files, so a merge of them rarely frees a file. Its output would take
+// the space that relocations need.
 bool MustYieldToRelocations(Segments inputs, const CompactionContext& context) {
-  if (!context.budget.is_low || SumSegmentBytes(inputs) >= context.options.packed_file_bytes) {
-    return false;
-  }
   const ExtentUsage usage = context.extent_store.GetUsage();
-  return usage.file_bytes - usage.referenced_bytes >
-         std::max(usage.file_bytes / 8, context.budget.writable_bytes);
+  return usage.has_relocatable_file &&
+         SumSegmentBytes(inputs) < context.options.packed_file_bytes &&
+         usage.file_bytes - usage.referenced_bytes >
+             std::max(usage.file_bytes / 8, context.budget.writable_bytes);
 }
 
 }  // namespace

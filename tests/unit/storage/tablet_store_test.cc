@@ -414,6 +414,32 @@ TEST(TabletStoreTest, FullDiskMergesATabletIfTheOutputFits) {
   EXPECT_EQ(CountRows(tablet), 2000);
 }
 
+TEST(TabletStoreTest, LowDiskMergesASmallTabletIfNoSparseFileCanBeRelocated) {
+  TestServer server({});
+  TestTablet& kept = server.AddTablet(MakeSchema(), 1s);
+  TestTablet& dropped = server.AddTablet(MakeSchema(), 1s);
+  TestTablet& small = server.AddTablet(MakeSchema(), 1s);
+  WriteRows(server, kept, 0, 2000);
+  WriteRows(server, dropped, 0, 1500);
+  server.CheckpointAll();
+  server.extent_store().SetSpaceBudget({1000 * kPayloadBytes, 0, true});
+  for (int round = 0; round < 2; ++round) {
+    WriteRows(server, small, 0, 400);
+    server.CheckpointAll();
+  }
+  dropped.store.reset();
+  dropped.checkpoint = {};
+  server.extent_store().SetSpaceBudget({1000 * kPayloadBytes, 0, true});
+  const ExtentUsage usage = server.extent_store().GetUsage();
+  ASSERT_GT(usage.file_bytes - usage.referenced_bytes, 1000 * kPayloadBytes);
+  ASSERT_EQ(server.GetMetric("storage_merges_total"), 0);
+
+  server.world().RunFor(1min);
+  EXPECT_EQ(server.GetMetric("storage_relocated_segments_total"), 0);
+  EXPECT_GT(server.GetMetric("storage_merges_total"), 0);
+  EXPECT_EQ(CountRows(small), 400);
+}
+
 TEST(TabletStoreTest, MergeThatTookTheSpaceOfAFlushIsReverted) {
   TestServer server({});
   TestTablet& tablet = server.AddTablet(MakeSchema(), 1ms);
